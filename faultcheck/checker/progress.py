@@ -4,7 +4,6 @@ from itertools import pairwise
 from math import inf
 
 from ..recorder.topology import LINKS
-from .outcomes import may_have_attachment
 from .record import may_have_expired
 
 # Two linked members with no fault for this long have copied each other's notes.
@@ -132,21 +131,16 @@ def has_lost_all_holders(record, note, index):
 def has_late_fragment(note, entry):
     """A fragment that arrives after the lifetime completes an attachment or revives one."""
     return any(
-        (old, new) in {("pending", "complete"), ("expired", "pending"), ("expired", "complete")}
+        (old, new) in {("pending", "complete"), ("missing", "pending"), ("missing", "complete")}
         for previous, version in pairwise(entry.list_versions())
         if may_have_expired(note, version.latest)
         for old, new in zip(*map(list_attachment_states, (previous.item, version.item)))
     )
 
 
-def may_wait_past_expiry(record, note, entry, index):
-    """The member got the note or a fragment after its lifetime, or a colleague can have offered."""
-    others = [other for other in record.list_showings(note) if other.node != entry.node]
-    return (
-        may_have_expired(note, entry.latest)
-        or has_late_fragment(note, entry)
-        or any(may_have_attachment(record, other, index, inf) for other in others)
-    )
+def may_wait_past_expiry(note, entry):
+    """The member got the note or a fragment after its lifetime."""
+    return may_have_expired(note, entry.latest) or has_late_fragment(note, entry)
 
 
 def may_stay_pending(record, note, entry, index):
@@ -163,7 +157,7 @@ def may_stay_pending(record, note, entry, index):
             return has_lost_all_holders(record, note, index)
     if may_have_expired(note, record.events["poll"][-1]["end"]):
         is_shared = note.first["destination"] == record.facility
-        return is_shared and may_wait_past_expiry(record, note, entry, index)
+        return is_shared and may_wait_past_expiry(note, entry)
     return note.node not in list_enrolled_nodes(record) or record.is_erased(note.node, note.latest)
 
 

@@ -70,7 +70,7 @@ def may_lack_attachment(original, hashes, call):
 def has_incomplete_original(record, call):
     """Returns whether the note is a repeat that has or awaits an attachment its original lacks."""
     return any(
-        may_lack_attachment(original, list_hashes(item, {"complete", "pending"}), call)
+        may_lack_attachment(original, list_hashes(item, {"complete", "pending", "missing"}), call)
         for repeat in record.showings[call["id"]]
         if repeat.node == call["node"]
         for original in record.entries

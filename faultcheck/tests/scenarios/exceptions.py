@@ -67,7 +67,7 @@ def overtake_deleted_note(sample, is_reset_known):
     sample.show_note("b", "2")
 
 
-@check_rule(outcomes.find_false_attachment_deliveries, "complete", "expired")
+@check_rule(outcomes.find_false_attachment_deliveries, "complete", "missing")
 def deliver_attachment_before_text(sample, state):
     sample.send_note("1", ttl_s=1)
     sample.report_state("1", "expired_unconfirmed", attachments=create_attachments("delivered"))
@@ -78,7 +78,7 @@ def deliver_attachment_before_text(sample, state):
     outcomes.find_false_attachment_deliveries,
     ("pending", False),
     ("pending", True),
-    ("expired", False),
+    ("missing", False),
 )
 @check_rule(outcomes.find_false_attachment_deliveries, ("complete", True))
 def deliver_attachment_of_deleted_note(sample, values):
@@ -90,8 +90,7 @@ def deliver_attachment_of_deleted_note(sample, values):
     sample.report_state("1", "delivered", attachments=create_attachments("delivered"))
 
 
-@check_rule(progress.find_pending_attachments, (1, "pending"), (100, "pending"))
-@check_rule(progress.find_pending_attachments, (100, "complete"))
+@check_rule(progress.find_pending_attachments, (1, "pending"), (100, "pending"), (100, "complete"))
 def wait_for_expired_attachment(sample, values):
     ttl_s, colleague_state = values
     sample.send_note("1", "ward", ttl_s=ttl_s)
@@ -102,7 +101,7 @@ def wait_for_expired_attachment(sample, values):
     sample.poll_nodes()
 
 
-@check_rule(progress.find_pending_attachments, "expired", "pending")
+@check_rule(progress.find_pending_attachments, "missing", "pending")
 def receive_fragment_after_expiry(sample, state):
     sample.send_note("1", "ward", ttl_s=100)
     for next_state in ("pending", state, "pending"):

@@ -32,8 +32,8 @@ def refuse_revoked_sender(sample, revoked_node):
 )
 @check_rule(
     statuses.find_unexplained_failures,
-    {"original_state": "expired"},
-    {"original_state": "expired", "repeat_states": ["expired"]},
+    {"original_state": "missing", "repeat_states": ["missing"]},
+    {"original_state": "missing", "repeat_states": ["damaged"]},
 )
 @check_rule(
     statuses.find_unexplained_failures,
@@ -63,8 +63,8 @@ def create_attachments(states):
 
 @check_rule(
     statuses.find_unexplained_failures,
-    ("complete expired", "complete complete"),
-    ("complete expired", "complete expired"),
+    ("complete missing", "complete complete"),
+    ("complete missing", "complete damaged"),
     ("complete pending", "complete"),
     ("complete complete", "complete pending"),
 )

@@ -9,8 +9,9 @@ const REPLY_PREFIX = 'reply-';
 const openDrafts = new Map();
 
 /**
- * A note that is being written. Its `content` holds the idempotency key, which lasts until the device
- * has confirmed the note, through any edit or reload, so a repeated send saves one note.
+ * A note that is being written. Its `content` holds the idempotency key, which lasts from the first
+ * send until the device has confirmed the note, through any edit or reload, so a repeated send saves one note.
+ * Before that send each edit takes a new key, since another tab may have loaded and sent the earlier text.
  */
 class Draft {
   constructor(name, defaults) {
@@ -61,7 +62,8 @@ class Draft {
   }
 
   updateContent(changes) {
-    this.content = { ...this.content, ...changes };
+    const key = this.content.attempted || changes.attempted ? this.content.key : createRandomId();
+    this.content = { ...this.content, key, ...changes };
     this.record.setValue(this.isEmpty() ? null : this.content);
     this.composer?.renderDraft();
   }

@@ -1,4 +1,5 @@
 // Words the state of a sent note.
+import { isPhoto } from '../note/attachment.js';
 import { describeRetraction } from '../note/retraction.js';
 import { callApi } from '../platform/api.js';
 import { formatDuration } from '../text/format.js';
@@ -10,24 +11,51 @@ const STATE_TONES = { saved: 'warning', delivered: 'success', cancelled: 'neutra
 
 export const hasFailed = ({ state }) => state === 'expired_unconfirmed' || state === 'undeliverable';
 
+export const isReplaced = (note) => Boolean(note.resent_as || note.corrected_by);
+
 /** Returns whether the user has yet to act on the note's warning. */
-export const isUnhandled = (note) => !note.dismissed && !note.resent_as;
+export const isUnhandled = (note) => !note.dismissed && !isReplaced(note);
 
 export async function listOverdueNotes() {
   return (await callApi('messages?overdue=true')).messages.filter(isUnhandled);
+}
+
+const countDelivered = (attachments) => attachments.filter(({ state }) => state === 'delivered').length;
+
+/** Returns whether the text of a sent note has a receipt, and one of its attachments has none. */
+export const isPartlyDelivered = ({ state, direction, attachments = [], attachments_pending: pending }) =>
+  state === 'delivered' && direction !== 'member' && (pending || countDelivered(attachments) < attachments.length);
+
+function describeAttachmentReceipts({ attachments = [] }) {
+  const key = attachments.every(isPhoto) ? 'delivery.photosDelivered' : 'delivery.attachmentsDelivered';
+  return ['warning', translate(key, { delivered: countDelivered(attachments), count: attachments.length })];
+}
+
+/** A note is retracted only once its destination knows that. */
+function describeSentRetraction(note) {
+  if (!note.retraction_state || note.retraction_state === 'delivered') {
+    return describeRetraction(note);
+  }
+  return note.retraction_state === 'saved'
+    ? ['warning', translate('delivery.retractionPending')]
+    : ['danger', translate('delivery.retractionFailed')];
 }
 
 /** Returns the note's badges as [tone, text]. */
 export function listDeliveryBadges(note) {
   const attachmentFailed =
     note.attachments?.some((attachment) => hasFailed(attachment) || attachment.state === 'too_large');
+  const partial = isPartlyDelivered(note);
+  const tone = partial || note.loss_suspected ? 'warning' : STATE_TONES[note.state] ?? 'danger';
   return [
-    [STATE_TONES[note.state] ?? 'danger', translate(`delivery.state.${note.state}`)],
-    describeRetraction(note),
+    [tone, translate(partial ? 'delivery.textDelivered' : `delivery.state.${note.state}`)],
+    partial && describeAttachmentReceipts(note),
+    describeSentRetraction(note),
     note.priority === 'urgent' && ['danger', translate('note.urgent')],
     describeLocationBadge(note),
     attachmentFailed && !hasFailed(note) && note.state !== 'cancelled' && ['warning', translate('delivery.attachmentFailed')],
     note.resent_as && ['neutral', translate('delivery.resent')],
+    note.corrected_by && ['neutral', translate('delivery.corrected')],
   ].filter(Boolean);
 }
 
@@ -59,7 +87,8 @@ export function describeWarning(note) {
     return translate('warning.overdue');
   }
   if (note.loss_suspected) {
-    return translate(note.replication === 'single_member' ? 'warning.lost' : 'warning.oneCopy', { name: note.destination_name });
+    const advice = translate(note.deleted ? 'warning.askRecipient' : 'warning.sendAgain');
+    return `${translate(note.replication === 'unconfirmed' ? 'warning.oneCopy' : 'warning.lost', { name: note.destination_name })} ${advice}`;
   }
   return describeRouteWarning(note);
 }

@@ -61,11 +61,17 @@ async function showHandoverDialog() {
 
   function renderDialog() {
     const idle = handover.state === 'idle' && !nothingPending;
-    const takers = handover.neighbors.map(({ device_id: id, name, village }) => ({ id, label: formatPerson(name, village) }));
-    searchInput.hidden = !idle || (takers.length <= MAX_LISTED_COUNT && !searchInput.value);
+    const takers = nothingPending || handover.state === 'complete' ? [] : handover.neighbors
+      .filter((neighbor) => neighbor.device_id !== handover.taker?.device_id)
+      .map(({ device_id: id, name, village }) => ({ id, label: formatPerson(name, village) }));
+    const lines = idle ? describeScan(handover) : describeProgress(nothingPending ? NO_NOTES : handover);
+    if (!idle && takers.length > 0) {
+      lines.push({ tone: 'neutral', text: translate('handover.chooseOther') });
+    }
+    searchInput.hidden = (takers.length === 0 && !idle) || (takers.length <= MAX_LISTED_COUNT && !searchInput.value);
     retryButton.hidden = idle ? handover.scan_remaining_s > 0 : handover.state !== 'incomplete';
-    renderList(lineList, idle ? describeScan(handover) : describeProgress(nothingPending ? NO_NOTES : handover), createLine);
-    renderList(takerList, idle ? createSearch(takers, (taker) => taker.label)(searchInput.value).slice(0, MAX_LISTED_COUNT) : [],
+    renderList(lineList, lines, createLine);
+    renderList(takerList, createSearch(takers, (taker) => taker.label)(searchInput.value).slice(0, MAX_LISTED_COUNT),
       ({ id, label }) => createElement('li', createButton('button.option', label, () => startHandover(id))));
   }
 

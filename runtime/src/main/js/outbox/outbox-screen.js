@@ -1,4 +1,5 @@
 import { createNoteRow, describeRow, markOpenRow } from '../note/note-row.js';
+import { callApi } from '../platform/api.js';
 import { loadRoster } from '../platform/roster.js';
 import { formatShortTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
@@ -7,17 +8,20 @@ import { createRow } from '../ui/controls.js';
 import { createElement, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import {
-  describeReceiptDelays, describeState, describeWarning, hasFailed, isUnhandled, listDeliveryBadges, listOverdueNotes,
+  describeReceiptDelays, describeState, describeWarning, hasFailed, isPartlyDelivered, isUnhandled, listDeliveryBadges,
+  listOverdueNotes,
 } from './delivery.js';
 import { createHandoverButton } from './handover.js';
 import { OutboxReader } from './outbox-reader.js';
+import { isRetractionUnsaved } from './recall.js';
 import { describeTakers } from './whereabouts.js';
 
 const PAGE_SIZE = 30;
 
 function describeNote(note, roster) {
-  const warning = isUnhandled(note) && describeWarning(note);
-  return describeRow({ ...note, direction: 'out' }, {
+  const warning = isRetractionUnsaved(note) ? translate('retract.unsaved') : isUnhandled(note) && describeWarning(note);
+  // The delivery badges count the attachments of a partly delivered note.
+  return describeRow({ ...note, direction: 'out', attachments: isPartlyDelivered(note) ? [] : note.attachments }, {
     name: translate('note.to', { name: note.destination_name }),
     village: roster.byId.get(note.destination)?.village,
     time: formatShortTime(note.saved_at),
@@ -25,13 +29,6 @@ function describeNote(note, roster) {
     hint: hasFailed(note) ? describeState(note) : joinParts(describeTakers(note), !warning && describeReceiptDelays(note)),
     warning,
   });
-}
-
-/** The `queues` tell only whether one of the older notes may be urgent: they also count the notes of others. */
-function mayHaveUrgentNote(newestNotes, queues) {
-  const pendingNotes = newestNotes.filter((note) => note.state === 'saved');
-  return pendingNotes.some((note) => note.priority === 'urgent')
-    || (pendingNotes.length < queues.pending_count && queues.urgent_count > 0);
 }
 
 /** Lists overdue notes, then all others, newest first. */
@@ -48,14 +45,14 @@ export function createOutboxScreen() {
     createRow(createElement('h2', translate('tab.outbox')), handoverButton), overdueSection, otherHeading, otherList.element);
 
   async function refresh(status) {
-    const [roster, overdueNotes, newestNotes] = await Promise.all([
-      loadRoster(status), listOverdueNotes(), reader.listNewest(status, otherList.limit + 1)]);
+    const [roster, overdueNotes, newestNotes, handover] = await Promise.all([
+      loadRoster(status), listOverdueNotes(), reader.listNewest(status, otherList.limit + 1), callApi('handover')]);
     const overdueIds = new Set(overdueNotes.map((note) => note.message_id));
     const describeNotes = (notes) => Promise.all(notes.map((note) => describeNote(note, roster)));
     const overdueRows = await describeNotes(overdueNotes.reverse());
     const otherRows = await describeNotes(newestNotes.filter((note) => !overdueIds.has(note.message_id)));
 
-    handoverButton.hidden = !mayHaveUrgentNote(newestNotes, status.queues);
+    handoverButton.hidden = handover.urgent_count === 0;
     overdueSection.hidden = overdueRows.length === 0;
     showText(overdueHeading, translate('outbox.overdue', { count: overdueRows.length }));
     overdueList.renderItems(overdueRows, '');

@@ -10,7 +10,7 @@ import { isRecalled } from './recall.js';
 async function resendNote(note, destination) {
   const saved = await callApi('messages', {
     method: 'POST',
-    headers: { 'Idempotency-Key': `resend-${note.message_id}` },
+    headers: { 'Idempotency-Key': `resend-${note.cancelled_resend ?? note.message_id}` },
     body: {
       destination,
       resend_of: note.message_id,

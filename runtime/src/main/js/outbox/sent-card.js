@@ -9,9 +9,11 @@ import { formatTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice, createRow } from '../ui/controls.js';
-import { describeReceiptDelays, describeState, describeWarning, hasFailed, listDeliveryBadges } from './delivery.js';
+import {
+  describeReceiptDelays, describeState, describeWarning, hasFailed, isReplaced, listDeliveryBadges,
+} from './delivery.js';
 import { createHandoverButton } from './handover.js';
-import { createRecallButton, isRecalled } from './recall.js';
+import { createRecallButton, createUnsavedRetractionNotice, isRecalled, isRetractionUnsaved } from './recall.js';
 import { createResendButtons } from './resend.js';
 import { createTakerList } from './whereabouts.js';
 
@@ -26,8 +28,9 @@ export function prepareSentNote(note, roster, status) {
     retractable: (!isRecalled(note) || Boolean(note.retraction_repeatable)) && !note.retracts
       && !status.revoked && isAddressable(roster, note.destination),
     resendable: (hasFailed(note) || isRecalled(note) || Boolean(note.loss_suspected))
-      && !note.resent_as && !status.revoked && !note.deleted && 'body_base64' in note,
-    warning: !note.resent_as && !note.deleted && describeWarning(note),
+      && !isReplaced(note) && !status.revoked && !note.deleted && 'body_base64' in note,
+    warning: !isReplaced(note) && (!note.deleted || note.loss_suspected) && describeWarning(note),
+    retractionUnsaved: isRetractionUnsaved(note),
   };
   CHANGING_FIELDS.forEach((name) => delete prepared[name]);
   return prepared;
@@ -52,19 +55,21 @@ export function createSentParts(note) {
       createBadges(listDeliveryBadges(note)),
     ],
     body: [
+      ...(note.retractionUnsaved ? createUnsavedRetractionNotice(note) : []),
       ...(note.warning ? createWarning(note) : []),
       ...(deleted ? [createNotice('neutral', translate('absence.title.deleted'))] : createContent(note)),
       createTakerList(note),
       createHint(describeReceiptDelays(note)),
       note.state === 'saved' && !isRecalled(note)
         && createGroup(note.priority === 'urgent' && createHandoverButton(), createExportButton(note)),
-      createHint(translate(`delivery.replication.${note.replication}`)),
+      createHint(!note.loss_suspected && translate(`delivery.replication.${note.replication}`)),
       createHint(note.state === 'saved' && note.age_uncertain && translate('delivery.ageWarning')),
       note.resent_as && createLink('a.resent', `#outbox/${note.resent_as}`, translate('resend.open')),
+      note.corrected_by && createLink('a.corrected', `#outbox/${note.corrected_by}`, translate('resend.open')),
       note.resendable && createResendButtons(note),
     ],
-    actions: !deleted && createGroup(
-      createRecallButton(note),
+    actions: (!deleted || Boolean(note.warning)) && createGroup(
+      !deleted && createRecallButton(note),
       note.state !== 'saved' && createDeleteButton(note, translate('delete.sent', { name: note.destination_name }))),
   };
 }

@@ -4,7 +4,8 @@ import { translate } from '../text/translate.js';
 import { createRow } from '../ui/controls.js';
 import { createElement } from '../ui/dom.js';
 
-const LOCATION_TONES = { carried: 'success', exported: 'success' };
+/** Only a delivered note is green. */
+const LOCATION_TONES = { carried: 'neutral', exported: 'neutral' };
 
 export const describeLocationBadge = (note) =>
   note.location && [LOCATION_TONES[note.location] ?? 'warning', translate(`whereabouts.location.${note.location}`)];

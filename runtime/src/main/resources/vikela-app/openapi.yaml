@@ -1144,10 +1144,11 @@ components:
         application/json:
           schema:
             type: object
-            required: [state, scan_remaining_s, neighbors]
+            required: [state, urgent_count, scan_remaining_s, neighbors]
             properties:
               state: {enum: [idle, connecting, transferring, complete, incomplete]}
               reason: {enum: [not_found, interrupted, refused, low_battery, copy_limit], description: "Why the taker lacks a note or, if it has all notes, an attachment"}
+              urgent_count: {type: integer, description: "The urgent notes in state saved, which a new handover would offer"}
               scan_remaining_s: {type: integer}
               neighbors: {type: array, items: {$ref: "#/components/schemas/Member"}}
               taker: {$ref: "#/components/schemas/Member"}
@@ -1240,10 +1241,12 @@ components:
         taken_by: {type: array, items: {$ref: "#/components/schemas/Member"}, description: "In state saved: the devices that confirmed a stored copy, the latest first"}
         exported_at: {type: string, format: date-time, description: "In state saved: its first export to a file"}
         replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired, its sender was revoked or replaced, or the facility was closed, with no word from a second; the facility had only one"}
-        loss_suspected: {type: boolean, description: "With replication: it is unconfirmed, and a member has lost its disk, no second member is left, or the second receipt is long overdue; or it is single_member, and a disk was lost soon afterwards"}
+        loss_suspected: {type: boolean, description: "With replication, unless confirmed: every disk that is known to have the note, or one with an attachment, is lost; or it is unconfirmed, and the second receipt is long overdue. A list has such a note even if retention has erased it."}
         cancellable: {type: boolean, description: Whether the note provably has not left this device}
         retraction_repeatable: {const: true, description: "Its retraction failed and is deleted, so it can be retracted again"}
-        resent_as: {type: string, description: The message_id of the note that replaces it}
+        retraction_state: {$ref: "#/components/schemas/MessageState", description: "With retracted_by: the state of the retraction, or of its resend. Only delivered means that the destination knows."}
+        resent_as: {type: string, description: "The message_id of the note that replaces it, unless that was cancelled"}
+        cancelled_resend: {type: string, description: "The message_id of its last resend, which was cancelled, so it can be sent again"}
         corrected_by: {type: string, description: The message_id of the latest correction that replaces it at its destination}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
@@ -1301,7 +1304,7 @@ components:
         sha256: {type: string}
         state:
           description: "The first four are the sender's and the next four the destination's, which also has undeliverable for a file that arrived after its sender's revocation. too_large: an ODK submission was sent without this file"
-          enum: [saved, delivered, expired_unconfirmed, undeliverable, pending, complete, expired, damaged, too_large]
+          enum: [saved, delivered, expired_unconfirmed, undeliverable, pending, complete, missing, damaged, too_large]
         added: {type: boolean, description: "In an inbox entry, true for a file that a later request of an ODK submission added"}
         transferred_bytes: {type: integer, description: What the destination is known to have}
         content_path: {type: string, description: Reads the content with no Authorization header. Present if this device has all of it}

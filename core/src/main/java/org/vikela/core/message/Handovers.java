@@ -44,6 +44,14 @@ public final class Handovers {
     scheduler.startScan();
   }
 
+  /** Returns the number of urgent notes that a handover would offer. Reads every own copy. */
+  public int countUrgentNotes() {
+    return (int)
+        ownCopies.listUrgentNotes().stream()
+            .filter(copy -> !copy.isFragment() && ownCopies.isSaved(copy))
+            .count();
+  }
+
   public long getRemainingScanMicros() {
     return scheduler.getRemainingScanMicros();
   }

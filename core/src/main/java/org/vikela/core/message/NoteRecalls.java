@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.message.api.MessageIds;
@@ -94,6 +96,23 @@ public final class NoteRecalls {
   /** Returns whether {@link #retractNote} would save another retraction of {@code entry}. */
   public boolean isRetractionRepeatable(OutboxEntry entry) {
     return entry.retractionId() != null && needsRetraction(entry);
+  }
+
+  /** Returns the state of the retraction of {@code entry}, or of that retraction's last resend. */
+  public @Nullable OutboxState findRetractionState(OutboxEntry entry) {
+    OutboxState state = null;
+    for (Long nextId = entry.retractionId(); nextId != null && state != OutboxState.DELIVERED; ) {
+      OutboxEntry retraction = log.findEntry(nextId);
+      nextId = retraction == null ? null : retraction.resentAs();
+      state = retraction == null ? OutboxState.UNDELIVERABLE : retraction.state();
+    }
+    return state;
+  }
+
+  /** Returns the resend of {@code entry}; a cancelled one only if no other has followed it. */
+  public @Nullable OutboxEntry findResend(OutboxEntry entry) {
+    List<OutboxEntry> resends = log.listResends(entry);
+    return resends.isEmpty() ? null : resends.get(resends.size() - 1);
   }
 
   /** A retraction that failed and was deleted cannot be sent again, so a new one replaces it. */

@@ -159,7 +159,7 @@ record AttachmentChecker(World world, List<Submission> submissions) {
   private void checkState(Submission note, AttachmentList.Item item) {
     world.countEvent("attachment " + item.state());
     boolean expired =
-        item.state() == AttachmentState.EXPIRED
+        item.state() == AttachmentState.MISSING
             || item.state() == AttachmentState.EXPIRED_UNCONFIRMED;
     world.assertTrue(
         !expired || world.network.getNowMicros() >= note.getExpiryMicros(),

@@ -86,7 +86,7 @@ final class FacilityAttachmentChecker {
             case COMPLETE ->
                 served != null && Arrays.equals(served.getContent(), expected.getContent());
             case PENDING -> served == null;
-            case EXPIRED -> served == null && note.expiryMicros <= world.network.getNowMicros();
+            case MISSING -> served == null && note.expiryMicros <= world.network.getNowMicros();
             default -> false;
           };
       world.assertTrue(truthful, "an attachment's state or content is wrong", member, note, item);

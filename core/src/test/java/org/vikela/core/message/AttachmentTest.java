@@ -148,7 +148,7 @@ class AttachmentTest extends NoteFixture {
     network.runSessions(sender, destination);
     assertThat(listReceived(destination))
         .extracting(AttachmentList.Item::state)
-        .containsExactly(AttachmentState.EXPIRED, AttachmentState.COMPLETE);
+        .containsExactly(AttachmentState.MISSING, AttachmentState.COMPLETE);
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.vikela.core.testing.TestAttachments;
 /** A member gets the text of a colleague's reply, but not its photo, before both expire. */
 class ColleagueReplyAttachmentTest extends FacilityFixture {
   @Test
-  void attachmentOfASharedReplyIsPendingUntilTheMembersMeet() {
+  void attachmentOfASharedReplyIsMissingUntilTheMembersMeet() {
     long noteId = sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse);
     deliverTextOnly(createRequest().withReferences(noteId, null));
@@ -23,14 +23,7 @@ class ColleagueReplyAttachmentTest extends FacilityFixture {
     network.runSessions(dayNurse, nightNurse);
 
     assertThat(List.of(earlierState, getState()))
-        .containsExactly(AttachmentState.PENDING, AttachmentState.COMPLETE);
-  }
-
-  @Test
-  void attachmentOfANoteThatIsNoReplyExpiresWithIt() {
-    deliverTextOnly(createRequest());
-
-    assertThat(getState()).isEqualTo(AttachmentState.EXPIRED);
+        .containsExactly(AttachmentState.MISSING, AttachmentState.COMPLETE);
   }
 
   private NoteRequest createRequest() {

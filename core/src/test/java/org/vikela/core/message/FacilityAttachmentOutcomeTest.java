@@ -7,8 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentState;
+import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.TestApp;
@@ -68,14 +70,16 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
-  @Test
-  void attachmentThatAColleagueSuppliesWasNeverExpired() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40, 400})
+  void attachmentIsMissingAfterItsLifetimeAndStillArrivesAtAnyAge(int absenceDays) {
     sendReferral();
     network.runSessions(worker, dayNurse);
     copyTextOnly(dayNurse, nightNurse);
     nightNurse.boot();
-    network.runFor(20 * Micros.DAY);
     assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
+    network.runFor(absenceDays * Micros.DAY);
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.MISSING);
 
     network.runSessions(dayNurse, nightNurse);
 
@@ -83,74 +87,24 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
   }
 
   @Test
-  void attachmentOfAColleagueWhoNeverReturnsExpires() {
+  void retentionCountsFromWhenAColleagueCanLastHaveGotAMissingAttachment() {
+    authority.getAuthority().setSettings(new ProgramSettings(2 * Micros.DAY / Micros.SECOND));
+    authority.pushRoster(nightNurse);
     sendReferral();
     network.runSessions(worker, dayNurse);
     copyTextOnly(dayNurse, nightNurse);
+    nightNurse.call(
+        services ->
+            services
+                .messages()
+                .getInbox()
+                .markEntry(1, new InboxMarks.Update(true, null, null, null)));
 
-    network.runFor(34 * Micros.DAY);
+    network.runFor(7 * Micros.DAY);
+    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.MISSING);
 
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
-  }
-
-  @Test
-  void attachmentOfAColleagueWhoNeverOfferedItWasNeverExpired() {
-    sendReferral();
-    copyTextOnly(worker, nightNurse);
-    network.runSessions(nightNurse, dayNurse, worker);
-    network.runFor(20 * Micros.DAY);
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
-
-    network.runSessions(dayNurse, nightNurse);
-
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.COMPLETE);
-  }
-
-  @Test
-  void attachmentExpiresOnceEveryColleagueLacksIt() {
-    addMember(newNurse);
-    authority.pushRoster(nightNurse);
-    sendReferral();
-    copyTextOnly(worker, nightNurse);
-    network.runFor(4 * Micros.DAY);
-    network.runSessions(dayNurse, nightNurse);
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
-
-    network.runSessions(nightNurse, newNurse);
-
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void attachmentExpiresAtMembersWhoStayConnected(boolean restarted) {
-    sendReferral();
-    copyTextOnly(worker, nightNurse);
-    network.runSessions(nightNurse, dayNurse);
-    if (restarted) {
-      dayNurse.restartProcess();
-      nightNurse.restartProcess();
-    }
-    network.runFor(3 * Micros.DAY - 2 * Micros.MINUTE);
-    network.getRadio().startContact(dayNurse, nightNurse);
-    network.runFor(Micros.MINUTE);
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.PENDING);
-
-    network.runFor(4 * Micros.MINUTE);
-
-    assertThat(getReceivedState(dayNurse)).isEqualTo(AttachmentState.EXPIRED);
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
-  }
-
-  @Test
-  void attachmentOfTheOnlyMemberExpiresWithItsNote() {
-    removeMember(dayNurse, worker, nightNurse);
-    sendReferral();
-    copyTextOnly(worker, nightNurse);
-
-    network.runFor(4 * Micros.DAY);
-
-    assertThat(getReceivedState(nightNurse)).isEqualTo(AttachmentState.EXPIRED);
+    network.runFor(2 * Micros.DAY);
+    assertThat(TestApp.readInbox(nightNurse).get(0).message()).isNull();
   }
 
   @Test

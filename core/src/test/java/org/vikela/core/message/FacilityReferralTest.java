@@ -137,7 +137,7 @@ class FacilityReferralTest extends FacilityFixture {
     assertPhotoState(nightNurse, AttachmentState.PENDING);
 
     network.runFor(32 * Micros.DAY);
-    assertPhotoState(nightNurse, AttachmentState.EXPIRED);
+    assertPhotoState(nightNurse, AttachmentState.MISSING);
   }
 
   @Test
@@ -152,7 +152,7 @@ class FacilityReferralTest extends FacilityFixture {
     assertPhotoState(nightNurse, AttachmentState.PENDING);
 
     network.runFor(2 * Micros.HOUR);
-    assertPhotoState(nightNurse, AttachmentState.EXPIRED);
+    assertPhotoState(nightNurse, AttachmentState.MISSING);
   }
 
   @Test

@@ -108,6 +108,24 @@ class DraftScreenTest {
   }
 
   @Test
+  void draftThatAnotherTabHasSentTakesANewReferralWithoutAConflict() throws Exception {
+    browser.writeNote("clinic", "Gloves");
+    amina.waitForValue("/v1/drafts/new", "/text", "Gloves");
+    browser.openSecondTab();
+    browser.openApp(proxy.connectNode(amina), "compose");
+    browser.waitForProperty("#note-text", "value", "Gloves");
+    browser.clickElement("#send");
+    browser.waitForText("#conversation", "Gloves");
+    browser.switchTab();
+    browser.typeText("#note-text", Keys.chord(Keys.CONTROL, "a"), REFERRAL);
+
+    browser.clickElement("#send");
+
+    browser.waitForText("#conversation", REFERRAL);
+    assertThat(amina.getOutboxCount()).isEqualTo(2);
+  }
+
+  @Test
   void photosWithoutADraftDoNotJoinTheNextNote() throws Exception {
     amina.callApi("PUT", "/v1/drafts/new.photos", "{\"photos\": [\"AAAA\"]}".getBytes(UTF_8));
     browser.reloadPage();

@@ -25,6 +25,7 @@ final class FaultProxy implements BeforeEachCallback, AfterEachCallback {
   private final CountDownLatch released = new CountDownLatch(1);
   private HttpServer server;
   private volatile String nodeUrl;
+  private volatile String lostPattern = "";
   private volatile String heldPattern = "";
   private volatile String droppedPattern = "";
   private volatile String failedPattern = "";
@@ -60,6 +61,11 @@ final class FaultProxy implements BeforeEachCallback, AfterEachCallback {
     heldPattern = pattern;
   }
 
+  /** Closes the connection of each call that matches {@code pattern}, before the node gets it. */
+  void dropRequests(String pattern) {
+    lostPattern = pattern;
+  }
+
   void releaseRequests() {
     released.countDown();
   }
@@ -79,7 +85,9 @@ final class FaultProxy implements BeforeEachCallback, AfterEachCallback {
     try (exchange) {
       String call = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
       byte[] body = exchange.getRequestBody().readAllBytes();
-      if (call.matches(heldPattern)) {
+      if (call.matches(lostPattern)) {
+        return;
+      } else if (call.matches(heldPattern)) {
         released.await();
       }
       String[] headers =

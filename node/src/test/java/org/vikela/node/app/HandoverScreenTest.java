@@ -1,15 +1,18 @@
 package org.vikela.node.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.vikela.core.identity.Enrolment;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -58,6 +61,41 @@ class HandoverScreenTest {
 
     browser.waitForText("#outbox-list", "Weekly report");
     browser.waitForCount(".hand-over[hidden]", 1);
+  }
+
+  @Test
+  void handoverIsNotOfferedForAnUrgentNoteThatOnlyAwaitsASecondMember() throws Exception {
+    TestNode amina = program.startNode("amina");
+    TestNode clinic = program.startNode("clinic", amina);
+    program.changeRoster(
+        authority ->
+            authority.createFacility(
+                new Enrolment("ward", "Ward", "Maseno", false), List.of("clinic", "juma")),
+        amina,
+        clinic);
+    String messageId = amina.sendNote(Samples.createUrgentNote("ward", Samples.REFERRAL));
+    amina.waitForValue("/v1/messages/" + messageId, "/replication", "pending");
+
+    browser.openApp(amina, "outbox");
+
+    browser.waitForText("#outbox-list", "Delivered");
+    browser.waitForCount(".hand-over[hidden]", 1);
+  }
+
+  @Test
+  void anotherTakerCanBeChosenWhileTheFirstDoesNotAnswer() throws Exception {
+    TestNode amina = program.startNode("amina");
+    sendReferral(amina);
+    amina.callApi("PUT", "/v1/handover", "{\"device_id\": \"clinic\"}".getBytes(UTF_8));
+    program.startNode("juma", amina);
+    browser.openApp(amina, "outbox");
+    browser.clickElement(".hand-over");
+    browser.waitForText("#handover-status", "Connecting to Maseno Clinic", "choose someone else");
+    browser.saveScreenshot("handover-other");
+
+    browser.clickElement("#handover-takers button");
+
+    browser.waitForText("#handover-status", "Juma <i>Otieno</i> has your note.");
   }
 
   @Test

@@ -96,7 +96,7 @@ class OutboxScreenTest {
     browser.openApp(amina, "outbox");
     browser.clickElement(".note-row");
 
-    browser.waitForText("#conversation", "Your last receipts from them took: a minute.");
+    browser.waitForText("#conversation", "Recent waits for their receipt: a minute.");
     browser.waitForCount("#conversation .dismiss", 0);
 
     amina.sendExpiringNote("juma", "Please bring gloves.");
@@ -104,7 +104,7 @@ class OutboxScreenTest {
     browser.clickElement("#close-note");
     browser.waitForText("#outbox-list li", "Juma", "Urgent");
     browser.clickElement(".note-row");
-    browser.waitForText("#conversation", "took: no receipt.", "may take more than a day");
+    browser.waitForText("#conversation", "receipt: none came.", "may take more than a day");
     browser.saveScreenshot("receipt-delays");
   }
 

@@ -11,6 +11,7 @@ import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.runtime.driver.DeviceAccess;
 
@@ -117,8 +118,10 @@ public final class NoticeFeed {
         index < messages.getStatistics().outboxCount();
         index += OUTBOX_BATCH_SIZE) {
       for (OutboxEntry entry : messages.listOverdue(index, OUTBOX_BATCH_SIZE)) {
+        OutboxEntry resend = messages.getRecalls().findResend(entry);
         if (!entry.dismissed()
-            && entry.resentAs() == null
+            && (resend == null || resend.state() == OutboxState.CANCELLED)
+            && messages.getCorrections().findCorrectionId(entry.messageId()) == null
             && cursor.addOverdue(entry.messageId())) {
           notices.add(
               new Notice(

@@ -18,29 +18,52 @@ final class OutboxFormat {
     return note.path("state").asText()
         + (note.has("reason") ? " (" + note.path("reason").asText() + ")" : "")
         + formatReplication(note)
-        + (note.path("overdue").asBoolean() ? ", OVERDUE: escalate by other means" : "")
+        + formatAttachmentCount(note)
+        + (note.path("overdue").asBoolean() && !note.has("corrected_by")
+            ? ", OVERDUE: escalate by other means"
+            : "")
         + (isUrgentAndPending(note) ? "; " + formatReceiptDelays(note) : "");
   }
 
   private static String formatReplication(JsonNode note) {
-    return switch (note.path("replication").asText()) {
-      case "pending" -> " to one member";
-      case "confirmed" -> " to two members";
-      case "unconfirmed" ->
-          note.path("loss_suspected").asBoolean()
-              ? " to one member, WARNING: no second member has confirmed it, and it may be lost"
-              : " to one member, no second member has confirmed it yet";
-      default ->
-          note.path("loss_suspected").asBoolean()
-              ? " to the only member, WARNING: the facility has since lost a disk, and it may be lost"
-              : "";
+    String replication =
+        switch (note.path("replication").asText()) {
+          case "pending" -> " to one member";
+          case "confirmed" -> " to two members";
+          case "unconfirmed" -> " to one member, no second member has confirmed it yet";
+          default -> "";
+        };
+    return note.path("loss_suspected").asBoolean()
+        ? replication + ", WARNING: the facility may have lost it"
+        : replication;
+  }
+
+  /** The state of a delivered note is that of its text alone. */
+  private static String formatAttachmentCount(JsonNode note) {
+    JsonNode attachments = note.path("attachments");
+    long deliveredCount =
+        attachments
+            .valueStream()
+            .filter(item -> item.path("state").asText().equals("delivered"))
+            .count();
+    return note.path("state").asText().equals("delivered") && deliveredCount < attachments.size()
+        ? ", with " + deliveredCount + " of " + attachments.size() + " attachments"
+        : "";
+  }
+
+  private static String formatRetraction(JsonNode note) {
+    return switch (note.path("retraction_state").asText()) {
+      case "", "delivered" -> "";
+      case "saved" -> "; the retraction is NOT DELIVERED yet";
+      default -> "; the retraction has FAILED";
     };
   }
 
   static boolean isUrgentAndPending(JsonNode note) {
     return note.path("priority").asText().equals("urgent")
         && note.has("recent_receipt_delays_s")
-        && !note.has("retracted_by");
+        && !note.has("retracted_by")
+        && !note.has("corrected_by");
   }
 
   /** Lists the recent receipts' delays, with a warning unless most were within a day. */
@@ -89,6 +112,7 @@ final class OutboxFormat {
         + NoteFormat.listLabels(note).stream()
             .map(label -> "; " + label)
             .collect(Collectors.joining())
+        + formatRetraction(note)
         + formatWhereabouts(note)
         + (note.path("dismissed").asBoolean() ? "; dismissed" : "")
         + (note.path("deleted").asBoolean() ? "; deleted" : "")

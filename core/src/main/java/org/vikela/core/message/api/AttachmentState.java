@@ -1,6 +1,6 @@
 package org.vikela.core.message.api;
 
-/** What one end knows about an attachment. A late receipt or fragment can still end an expiry. */
+/** What one end knows about an attachment. A late receipt can still end an expiry. */
 public enum AttachmentState {
   // At the sender, as in OutboxState.
   SAVED,
@@ -14,7 +14,8 @@ public enum AttachmentState {
   // At the destination.
   PENDING,
   COMPLETE,
-  EXPIRED,
+  /** Its lifetime has ended. A file, a carrier or another member may still bring it. */
+  MISSING,
   /** Flash damage destroyed a part, or the content does not have the hash that the note states. */
   DAMAGED,
 

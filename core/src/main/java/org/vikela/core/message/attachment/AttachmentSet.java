@@ -1,11 +1,8 @@
 package org.vikela.core.message.attachment;
 
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.vikela.core.identity.Member;
-import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.wire.ByteReader;
@@ -31,9 +28,9 @@ final class AttachmentSet {
   private static final int ARRIVED_TAG = 9;
   private static final int REQUESTED_INCARNATION_TAG = 10;
   private static final int ERASED_COMPLETE_TAG = 11;
-  private static final int EXTENDED_TAG = 12;
+
+  /** Tags 12 and 14 are retired. */
   private static final int TEXT_REPLICATED_TAG = 13;
-  private static final int REPLY_TAG = 14;
 
   final int sender;
   final long messageId;
@@ -55,12 +52,6 @@ final class AttachmentSet {
   int erasedCompleteMask;
 
   boolean undeliverable;
-
-  /** Whether {@link #remainingMicros} was set again after the note's expiry. */
-  boolean extended;
-
-  /** At the destination, whether the note is a reply, which its sender may share as a member. */
-  boolean reply;
 
   /** At the sender, whether the text's second receipt waits for those of the attachments. */
   boolean textReplicated;
@@ -97,9 +88,7 @@ final class AttachmentSet {
     set.arrivedMicros = fields.getVarint(ARRIVED_TAG, 0);
     set.requestedIncarnation = fields.getVarint(REQUESTED_INCARNATION_TAG, 0);
     set.erasedCompleteMask = (int) fields.getVarint(ERASED_COMPLETE_TAG, 0);
-    set.extended = fields.getBoolean(EXTENDED_TAG);
     set.textReplicated = fields.getBoolean(TEXT_REPLICATED_TAG);
-    set.reply = fields.getBoolean(REPLY_TAG);
     set.linked = fields.getBoolean(LINKED_TAG);
     set.erased = fields.getBoolean(ERASED_TAG);
     set.sharedCopy = fields.getBoolean(SHARED_COPY_TAG);
@@ -117,9 +106,7 @@ final class AttachmentSet {
             .writeVarint(STAMP_TAG, stampMicros)
             .writeLong(REMAINING_TAG, remainingMicros)
             .writeVarint(ARRIVED_TAG, arrivedMicros)
-            .writeBoolean(EXTENDED_TAG, extended)
             .writeBoolean(TEXT_REPLICATED_TAG, textReplicated)
-            .writeBoolean(REPLY_TAG, reply)
             .writeBoolean(LINKED_TAG, linked)
             .writeBoolean(ERASED_TAG, erased)
             .writeBoolean(SHARED_COPY_TAG, sharedCopy)
@@ -132,20 +119,6 @@ final class AttachmentSet {
     }
     slots.values().forEach(slot -> fields.writeFields(SLOT_TAG, slot.encode()));
     return fields.toByteArray();
-  }
-
-  /** Returns the facilities of this device whose members may copy the fragments at any age. */
-  List<Integer> listSharingFacilities(Membership membership) {
-    int selfIndex = membership.getSelf().index();
-    return membership.listFacilities(selfIndex).stream()
-        .map(Member::index)
-        .filter(
-            facility ->
-                facility == destination
-                    || (reply
-                        && destination == selfIndex
-                        && membership.isRecipient(sender, facility)))
-        .collect(Collectors.toList());
   }
 
   byte[] getKey() {
@@ -182,7 +155,6 @@ final class AttachmentSet {
   void setRemainingMicros(DeviceClock clock, long micros) {
     stampMicros = clock.getAgeMicros();
     remainingMicros = micros;
-    extended = false;
   }
 
   /**
@@ -190,11 +162,6 @@ final class AttachmentSet {
    */
   long getRemainingMicros(DeviceClock clock) {
     return remainingMicros - clock.getAgeSince(stampMicros).minimumMicros();
-  }
-
-  /** Returns a lower bound on the time since the note's expiry. */
-  long getExpiredMicros(DeviceClock clock) {
-    return (extended ? remainingMicros : 0) - getRemainingMicros(clock);
   }
 
   /** Returns whether the sender has added, or will add, an attachment that has no slot yet. */

@@ -11,19 +11,16 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.AttachmentId;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.note.GracePeriod;
 
 /** The attachments of sent and received notes, and what an app sees of them. */
 public final class Attachments {
-  /** Ends the wait for an expired attachment that an absent member may have. */
-  private static final long OFFER_TIMEOUT_MICROS = 30 * Micros.DAY;
-
   private final DeviceClock clock;
   private final int selfIndex;
   private final AttachmentStore store;
@@ -67,16 +64,22 @@ public final class Attachments {
 
   /**
    * Returns a lower bound on the time since the last fragment of an inbox note arrived: 0 while any
-   * is on its way, and {@link Long#MAX_VALUE} if the note has none.
+   * is on its way, and {@link Long#MAX_VALUE} if the note has none. Another member may have got a
+   * missing one until the end of the grace period.
    */
   public long getSettledMicros(int sender, long messageId) {
     AttachmentSet set = store.findSet(sender, messageId);
     if (set == null) {
       return Long.MAX_VALUE;
     }
-    return listReceived(sender, messageId, List.of()).pending()
-        ? 0
-        : clock.getAgeSince(set.arrivedMicros).minimumMicros();
+    if (listReceived(sender, messageId, List.of()).pending()) {
+      return 0;
+    }
+    long settledMicros = clock.getAgeSince(set.arrivedMicros).minimumMicros();
+    long afterGraceMicros = Math.max(0, -set.getRemainingMicros(clock) - GracePeriod.MAX_MICROS);
+    return set.destination != selfIndex && lacksFragments(sender, messageId)
+        ? Math.min(settledMicros, afterGraceMicros)
+        : settledMicros;
   }
 
   /**
@@ -199,7 +202,7 @@ public final class Attachments {
     List<AttachmentList.Item> items = new ArrayList<>();
     for (Slot slot : set.slots.values()) {
       AttachmentState state =
-          outgoing ? getSentState(set, slot, live) : getReceivedState(set, slot, live);
+          outgoing ? getSentState(set, slot, live) : getReceivedState(slot, live);
       pending |= state == AttachmentState.SAVED || state == AttachmentState.PENDING;
       items.add(
           new AttachmentList.Item(
@@ -238,7 +241,7 @@ public final class Attachments {
     return live ? AttachmentState.SAVED : AttachmentState.EXPIRED_UNCONFIRMED;
   }
 
-  private AttachmentState getReceivedState(AttachmentSet set, Slot slot, boolean live) {
+  private static AttachmentState getReceivedState(Slot slot, boolean live) {
     if (slot.descriptor.isOmitted()) {
       return AttachmentState.TOO_LARGE;
     } else if (slot.isStored()) {
@@ -248,15 +251,6 @@ public final class Attachments {
     } else if (slot.damaged) {
       return AttachmentState.DAMAGED;
     }
-    return live || mayComeFromMember(set, slot) ? AttachmentState.PENDING : AttachmentState.EXPIRED;
-  }
-
-  /** Members copy fragments at any age. */
-  private boolean mayComeFromMember(AttachmentSet set, Slot slot) {
-    return set.getRemainingMicros(clock) > -OFFER_TIMEOUT_MICROS
-        && (slot.offered
-            || set.listSharingFacilities(syncTimes.membership()).stream()
-                .anyMatch(
-                    facility -> syncTimes.lacksSyncWithin(facility, set.getExpiredMicros(clock))));
+    return live ? AttachmentState.PENDING : AttachmentState.MISSING;
   }
 }

@@ -8,8 +8,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * When this member last copied all fragments of each other member. A key is the facility and that
- * member as varints, and a row is the age clock in 8 bytes.
+ * When this member last copied all changes of each other member, which may repair a damaged note. A
+ * key is the facility and that member as varints, and a row is the age clock in 8 bytes.
  */
 record MemberSyncTimes(Kernel kernel, Membership membership) {
   private static final Table TABLE = new Table(51, "member_sync_time");

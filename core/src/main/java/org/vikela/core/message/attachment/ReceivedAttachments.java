@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,19 +44,17 @@ public final class ReceivedAttachments {
   private final AttachmentStore store;
   private final BiPredicate<Integer, Long> isInInbox;
   private final LongPredicate isDeletedOnlyLocally;
-  private final ExpirySyncScheduler expirySyncs;
 
   /**
    * {@code isInInbox} tests a sender's index and a message id, and {@code isDeletedOnlyLocally} a
-   * message id. {@code syncRequester} gets the index of a facility whose members must sync.
+   * message id.
    */
   public ReceivedAttachments(
       Kernel kernel,
       Membership membership,
       Attachments attachments,
       BiPredicate<Integer, Long> isInInbox,
-      LongPredicate isDeletedOnlyLocally,
-      IntConsumer syncRequester) {
+      LongPredicate isDeletedOnlyLocally) {
     this.kernel = kernel;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
@@ -65,7 +62,6 @@ public final class ReceivedAttachments {
     this.isInInbox = isInInbox;
     this.isDeletedOnlyLocally = isDeletedOnlyLocally;
     store = attachments.getStore();
-    expirySyncs = new ExpirySyncScheduler(kernel, membership, store, syncRequester);
   }
 
   /** Stores an authenticated {@code fragment} of {@code stream}. */
@@ -240,19 +236,6 @@ public final class ReceivedAttachments {
     return wasWhole(id) && isComplete(id);
   }
 
-  /** Records that another member has all of the attachment with {@code id}, to copy at any age. */
-  public void recordOffer(AttachmentId id) {
-    AttachmentSet set = store.findSet(id.senderIndex(), id.messageId());
-    Slot slot = set == null ? null : set.slots.get(id.position());
-    if (set != null && slot != null && !slot.offered) {
-      slot.offered = true;
-      transaction.writeDeferred(MessageTables.ATTACHMENT_SET, set.getKey(), set.encode());
-      if (kernel.hasSpareSpace()) {
-        transaction.requireCommit();
-      }
-    }
-  }
-
   /** Records that this member has copied all fragments of {@code facility} from another. */
   public void recordSync(int facility, int memberIndex) {
     new MemberSyncTimes(kernel, membership).recordSync(facility, memberIndex);
@@ -302,11 +285,9 @@ public final class ReceivedAttachments {
       StreamId stream,
       long messageId,
       List<AttachmentDescriptor> descriptors,
-      long remainingMicros,
-      boolean reply) {
+      long remainingMicros) {
     byte[] key = AttachmentSet.encodeKey(stream.sender(), messageId);
-    linkSet(
-        key, findSetFor(key, stream.destination()), stream, descriptors, remainingMicros, reply);
+    linkSet(key, findSetFor(key, stream.destination()), stream, descriptors, remainingMicros);
   }
 
   /** Like {@link #linkNote}, for the copy of a reply that the facility of {@code stream} shares. */
@@ -316,7 +297,7 @@ public final class ReceivedAttachments {
       List<AttachmentDescriptor> descriptors,
       long remainingMicros) {
     byte[] key = AttachmentSet.encodeKey(stream.sender(), messageId);
-    linkSet(key, store.findSet(key), stream, descriptors, remainingMicros, true);
+    linkSet(key, store.findSet(key), stream, descriptors, remainingMicros);
   }
 
   private void linkSet(
@@ -324,8 +305,7 @@ public final class ReceivedAttachments {
       @Nullable AttachmentSet stored,
       StreamId stream,
       List<AttachmentDescriptor> descriptors,
-      long remainingMicros,
-      boolean reply) {
+      long remainingMicros) {
     if (stored == null ? descriptors.isEmpty() : stored.linked) {
       return;
     }
@@ -341,9 +321,7 @@ public final class ReceivedAttachments {
     set.setRemainingMicros(clock, remainingMicros);
     awaitCopiedFragments(set, stream.destination());
     set.linked = true;
-    set.reply = reply;
     store.saveSet(set);
-    expirySyncs.scheduleSync(set);
   }
 
   /** Keeps the attachments of an expired facility note pending while another member supplies it. */
@@ -352,7 +330,6 @@ public final class ReceivedAttachments {
     // The set of an own note also gives the outbox its states.
     if (destination != selfIndex && set.sender != selfIndex && set.getRemainingMicros(clock) <= 0) {
       set.setRemainingMicros(clock, COPY_TIMEOUT_MICROS);
-      set.extended = true;
     }
   }
 

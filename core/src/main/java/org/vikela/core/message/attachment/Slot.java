@@ -15,8 +15,9 @@ final class Slot {
   private static final int CONFIRMED_TAG = 4;
   private static final int DAMAGED_TAG = 5;
   private static final int REPLICATED_TAG = 6;
+
+  /** Tag 8 is retired. */
   private static final int REJECTED_TAG = 7;
-  private static final int OFFERED_TAG = 8;
 
   final int position;
   final AttachmentDescriptor descriptor;
@@ -39,9 +40,6 @@ final class Slot {
   /** At the destination, whether the attachment first arrived after its sender's revocation. */
   boolean rejected;
 
-  /** At a facility's member, whether another member has stated that it has the whole attachment. */
-  boolean offered;
-
   Slot(int position, AttachmentDescriptor descriptor) {
     this.position = position;
     this.descriptor = descriptor;
@@ -57,7 +55,6 @@ final class Slot {
     slot.damaged = fields.getBoolean(DAMAGED_TAG);
     slot.replicated = fields.getBoolean(REPLICATED_TAG);
     slot.rejected = fields.getBoolean(REJECTED_TAG);
-    slot.offered = fields.getBoolean(OFFERED_TAG);
     return slot;
   }
 
@@ -69,8 +66,7 @@ final class Slot {
         .writeBytes(CONFIRMED_TAG, confirmed.toByteArray())
         .writeBoolean(DAMAGED_TAG, damaged)
         .writeBoolean(REPLICATED_TAG, replicated)
-        .writeBoolean(REJECTED_TAG, rejected)
-        .writeBoolean(OFFERED_TAG, offered);
+        .writeBoolean(REJECTED_TAG, rejected);
   }
 
   boolean isStored() {

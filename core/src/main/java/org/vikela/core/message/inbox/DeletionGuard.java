@@ -105,7 +105,11 @@ public record DeletionGuard(Kernel kernel, InboxLog log, Attachments attachments
     List<AttachmentList.Item> items = repeat.items();
     return (repeat.pending() && items.get(items.size() - 1).descriptor().hasSuccessor())
         || items.stream()
-            .filter(item -> item.readable() || item.state() == AttachmentState.PENDING)
+            .filter(
+                item ->
+                    item.readable()
+                        || item.state() == AttachmentState.PENDING
+                        || item.state() == AttachmentState.MISSING)
             .anyMatch(item -> !completeHashes.contains(item.descriptor().sha256()));
   }
 

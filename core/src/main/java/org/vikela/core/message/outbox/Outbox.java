@@ -176,7 +176,14 @@ public final class Outbox {
       long extensionMicros,
       BiPredicate<Long, Member> isCorrespondent) {
     SentNote original = requireNote("resend_of", originalId);
-    Long resentAs = original.marks().resentAs();
+    // A resend follows the cancelled ones, so the chain of a note's resends stays linear.
+    List<OutboxEntry> resends = log.listResends(log.toEntry(original));
+    resends.removeIf(resend -> resend.state() != OutboxState.CANCELLED);
+    SentNote last =
+        resends.isEmpty()
+            ? original
+            : requireNote("resend_of", resends.get(resends.size() - 1).messageId());
+    Long resentAs = last.marks().resentAs();
     if (resentAs != null) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.CONFLICT,
@@ -220,9 +227,9 @@ public final class Outbox {
                 content.rootId(),
                 extensionMicros);
     log.saveMarks(
-        original,
+        last,
         new SentNote.Marks(
-            original.marks().dismissed(), entry.messageId(), original.marks().retractionId()));
+            last.marks().dismissed(), entry.messageId(), last.marks().retractionId()));
     return entry;
   }
 
@@ -456,8 +463,8 @@ public final class Outbox {
     Long resendOf = request.resendOf();
     if (!sameDestination
         || (resendOf != null
-            && !Objects.equals(
-                requireNote("resend_of", resendOf).marks().resentAs(), entry.messageId()))
+            && log.listResends(log.toEntry(requireNote("resend_of", resendOf))).stream()
+                .noneMatch(resend -> resend.messageId() == entry.messageId()))
         || entry.priority() != request.priority()
         || log.readRequestedTtlSeconds(request) != Micros.roundUpToSeconds(request.ttlMicros())
         || match == ContentMatch.DIFFERENT

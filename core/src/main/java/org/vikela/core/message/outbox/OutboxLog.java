@@ -222,6 +222,21 @@ public final class OutboxLog {
     return null;
   }
 
+  /**
+   * Returns the resends of {@code entry}, in order, up to the first that is not cancelled. The note
+   * has been sent again only if there is such a one.
+   */
+  public List<OutboxEntry> listResends(OutboxEntry entry) {
+    List<OutboxEntry> resends = new ArrayList<>();
+    OutboxEntry resend = entry.resentAs() == null ? null : findEntry(entry.resentAs());
+    while (resend != null) {
+      resends.add(resend);
+      Long nextId = resend.state() == OutboxState.CANCELLED ? resend.resentAs() : null;
+      resend = nextId == null ? null : findEntry(nextId);
+    }
+    return resends;
+  }
+
   /** Returns whether one note is known to repeat another's content. Either may be erased. */
   public boolean isRepeat(long earlierIndex, long laterIndex) {
     SentNote earlier = Objects.requireNonNull(findByIndex(earlierIndex));

@@ -50,6 +50,10 @@ public final class OwnCopies {
     return copy.getTokenCount() == 0 || copy.isRetained() || receipts.isDelivered(copy);
   }
 
+  public boolean isSaved(Copy note) {
+    return hasState(note, OutboxState.SAVED);
+  }
+
   public boolean isDelivered(Copy note) {
     return hasState(note, OutboxState.DELIVERED);
   }

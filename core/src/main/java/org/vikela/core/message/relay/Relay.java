@@ -65,12 +65,7 @@ public record Relay(
     InboxLog inboxLog = inbox.getLog();
     ReceivedAttachments fragments =
         new ReceivedAttachments(
-            kernel,
-            membership,
-            attachments,
-            inboxLog::hasNote,
-            entries::isNoteDeletedOnlyLocally,
-            changeLog::requestSync);
+            kernel, membership, attachments, inboxLog::hasNote, entries::isNoteDeletedOnlyLocally);
     attachments.setChangeListener(inboxLog::recordNoteChange);
     inboxLog.addAppendListener(note -> linkAttachments(note, fragments));
     inboxLog.addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
@@ -131,11 +126,7 @@ public record Relay(
 
   private static void linkAttachments(AppendedNote note, ReceivedAttachments fragments) {
     fragments.linkNote(
-        note.stream(),
-        note.messageId(),
-        note.content().attachments(),
-        note.remainingMicros(),
-        note.content().inReplyTo() != null);
+        note.stream(), note.messageId(), note.content().attachments(), note.remainingMicros());
   }
 
   private void requestAttachments() {

@@ -220,11 +220,7 @@ final class SharedFragments implements SharedItems {
         && fragments.isStoredFor(facility, summary.fragmentKey)) {
       recordFragment(facility, summary.fragmentKey, summary.receipt, false);
     }
-    boolean needed = fragments.isNeeded(summary.fragmentKey, summary.isOfSharedCopy());
-    if (needed && summary.complete) {
-      fragments.recordOffer(id);
-    }
-    return needed;
+    return fragments.isNeeded(summary.fragmentKey, summary.isOfSharedCopy());
   }
 
   @Override

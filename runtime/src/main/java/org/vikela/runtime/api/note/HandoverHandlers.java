@@ -54,6 +54,7 @@ final class HandoverHandlers {
     ObjectNode json =
         Json.createObject()
             .put("state", status == null ? "idle" : Json.formatEnum(status.state()))
+            .put("urgent_count", handovers.countUrgentNotes())
             .put("scan_remaining_s", Micros.roundUpToSeconds(handovers.getRemainingScanMicros()));
     ArrayNode neighbors = json.putArray("neighbors");
     services

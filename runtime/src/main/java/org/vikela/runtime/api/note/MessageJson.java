@@ -52,11 +52,18 @@ final class MessageJson {
     if (entry.retractionId() != null) {
       json.put("retracted_by", MessageIds.format(entry.retractionId()));
     }
+    OutboxState retractionState = messages.getRecalls().findRetractionState(entry);
+    if (retractionState != null) {
+      json.put("retraction_state", Json.formatEnum(retractionState));
+    }
     if (messages.getRecalls().isRetractionRepeatable(entry)) {
       json.put("retraction_repeatable", true);
     }
-    if (entry.resentAs() != null) {
-      json.put("resent_as", MessageIds.format(entry.resentAs()));
+    OutboxEntry resend = messages.getRecalls().findResend(entry);
+    if (resend != null) {
+      json.put(
+          resend.state() == OutboxState.CANCELLED ? "cancelled_resend" : "resent_as",
+          MessageIds.format(resend.messageId()));
     }
     Long correctionId = messages.getCorrections().findCorrectionId(entry.messageId());
     if (correctionId != null) {

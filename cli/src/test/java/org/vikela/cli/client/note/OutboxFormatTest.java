@@ -1,0 +1,32 @@
+package org.vikela.cli.client.note;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutboxFormatTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'state':'delivered','attachments':[{'state':'saved'},{'state':'delivered'}] | delivered, with 1 of 2 attachments
+          'state':'delivered','attachments':[{'state':'delivered'}] | delivered
+          'retracted_by':'1','retraction_state':'saved' | the retraction is NOT DELIVERED yet
+          'retracted_by':'1','retraction_state':'expired_unconfirmed' | the retraction has FAILED
+          'retracted_by':'1','retraction_state':'delivered' | RETRACTED by message 1
+          'replication':'pending','loss_suspected':true | WARNING: the facility may have lost it
+          'priority':'urgent','recent_receipt_delays_s':[7200,null,600] | delays: 2 h, none, 10 min
+          'priority':'urgent','recent_receipt_delays_s':[7200,null] | MAY TAKE DAYS: escalate by other means
+          """)
+  void headingStatesNoMoreThanTheReceiptsProve(String fields, String expectedEnd)
+      throws IOException {
+    String json = "{" + fields.replace('\'', '"') + "}";
+
+    assertThat(OutboxFormat.formatHeading(new ObjectMapper().readTree(json))).endsWith(expectedEnd);
+  }
+}

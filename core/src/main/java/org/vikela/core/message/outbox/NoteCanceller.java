@@ -115,9 +115,6 @@ public final class NoteCanceller {
   private SentNote sealPlaceholder(SentNote note, OutboundStream stream, Member destination) {
     Copy copy = Objects.requireNonNull(buffer.findCopy(note.getMessageId()));
     int tokenCount = copy.getTokenCount();
-    if (destination.isFacility()) {
-      stream.restateCancellationInLaterEpochs(note.header());
-    }
     NoteHeader header =
         facilities
             .getProofs()

@@ -39,9 +39,6 @@ final class OutboundStream {
   /** A member gets no {@code elsewhere} entries for an incarnation that this limit drops. */
   private static final int MAX_OMITTED_INCARNATIONS = 32;
 
-  /** Keeps one cancellation from displacing the ranges of others. */
-  private static final int MAX_RESTATED_EPOCHS = 4;
-
   /** One epoch's notes, with expiries on the age clock, and when the last of them was saved. */
   private record Segment(Predecessors notes, long savedMicros) {}
 
@@ -222,20 +219,6 @@ final class OutboundStream {
     if (findSegmentIndex(header) >= 0) {
       cancelled = cancelled.addRange(header.getSource(), header.sequence(), header.sequence());
     }
-  }
-
-  /**
-   * States the cancellation of the note with {@code header} under the next epochs too. A member on
-   * release 0.4.0 shares only the ranges of a successor's own epoch.
-   */
-  void restateCancellationInLaterEpochs(NoteHeader header) {
-    segments.stream()
-        .skip(findSegmentIndex(header) + 1L)
-        .map(segment -> segment.notes.source())
-        .filter(source -> source.stream().equals(header.stream()))
-        .limit(MAX_RESTATED_EPOCHS)
-        .forEachOrdered(
-            source -> cancelled = cancelled.addRange(source, header.sequence(), header.sequence()));
   }
 
   boolean containsEpochOf(NoteHeader header) {

@@ -141,16 +141,21 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
         && findReceipt(copy.getHash()) != null;
   }
 
-  /** Returns whether the facility may have lost the disk that showed the delivered {@code copy}. */
+  /**
+   * Returns whether the facility may have lost the disk that showed the delivered {@code copy}. A
+   * session may ask of a copy that the buffer has discarded since.
+   */
   public boolean mayBeLost(Copy copy) {
+    int facility = copy.getDestination();
     Rumor receipt = findReceipt(copy.getHash());
     Holder holder = receipt == null ? null : receipt.getHolder();
-    return incarnations.mayHaveFencedMemberSince(copy.getDestination(), copy.getCreatedMicros())
-        || (holder == null
-            ? outbox
-                .getFacilities()
-                .isSealedForEarlierKey(copy.getDestination(), () -> buffer.readHeader(copy))
-            : incarnations.isLost(holder, copy.getDestination()));
+    if (incarnations.mayHaveFencedMemberSince(facility, copy.getCreatedMicros())) {
+      return true;
+    } else if (holder != null) {
+      return incarnations.isLost(holder, facility);
+    }
+    return buffer.findCopy(copy.getMessageId()) != null
+        && outbox.getFacilities().isSealedForEarlierKey(facility, () -> buffer.readHeader(copy));
   }
 
   /**

@@ -82,13 +82,18 @@ public final class RumorLog {
     if (find(rumor.getId()) != null) {
       return false;
     }
+    addAgain(rumor);
+    return true;
+  }
+
+  /** Adds {@code rumor} in place of a known one with its id, whose target may have lost it. */
+  public void addAgain(Rumor rumor) {
     if (rumors.size() >= capacity) {
       dropOldest(capacity / 8);
     }
     rumor.learnedMinutes = getNowMinutes();
     index(rumor);
     kernel.getTransaction().runBeforeNextCommit(rowWriter);
-    return true;
   }
 
   /** Gives {@code rumor}, which is in the log, {@code tokenCount} more tokens. */

@@ -110,7 +110,9 @@ final class AttachmentRequests implements Topic {
   void issueRequest(AttachmentRequest request, Announcement announcement) {
     Member sender = membership.findMember(request.sender());
     if (sender != null) {
-      log.add(new Rumor(encodeRequest(request, announcement, sender), sender.index(), true));
+      Rumor rumor = new Rumor(encodeRequest(request, announcement, sender), sender.index(), true);
+      log.addAgain(rumor);
+      changes.addRumor(rumor);
     }
   }
 

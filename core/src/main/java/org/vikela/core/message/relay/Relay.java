@@ -2,6 +2,8 @@ package org.vikela.core.message.relay;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.api.InboxEntry;
@@ -112,14 +114,25 @@ public record Relay(
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
             changes);
-    relay.startTasks(kernel, cipher);
+    relay.startTasks(kernel, membership, cipher);
     return relay;
   }
 
-  private void startTasks(Kernel kernel, NoteCipher cipher) {
+  private void startTasks(Kernel kernel, Membership membership, NoteCipher cipher) {
     inbox.getLog().addAppendListener(notices::announceFence);
     if (kernel.isFencedAtBoot()) {
-      requestAttachments();
+      requestAttachments(inbox.getLog()::hasNote);
+    }
+    if (kernel.getIncarnation() > membership.getSelf().getFirstIncarnation()) {
+      // A restored sender may have lost a request, or the form that it sealed for this incarnation.
+      notices.setFenceListener(
+          fenced ->
+              requestAttachments(
+                  (sender, id) ->
+                      sender == fenced
+                          && inbox.getLog().hasNote(sender, id)
+                          && isPending(sender, id)));
+      inbox.getLog().addAppendListener(note -> requestIfSenderFenced(note, membership));
     }
     new Sweeper(kernel, this, cipher).start();
   }
@@ -129,8 +142,25 @@ public record Relay(
         note.stream(), note.messageId(), note.content().attachments(), note.remainingMicros());
   }
 
-  private void requestAttachments() {
-    for (AttachmentRequest request : attachments.listRequests(inbox.getLog()::hasNote)) {
+  private void requestIfSenderFenced(AppendedNote note, Membership membership) {
+    Member sender = membership.findMember(note.stream().sender());
+    if (sender != null
+        && note.stream().destination() == membership.getSelf().index()
+        && note.stream().senderIncarnation() < incarnations.getIncarnation(sender)
+        && isPending(sender.index(), note.messageId())) {
+      attachmentRequests.issueRequest(
+          new AttachmentRequest(sender.index(), note.messageId(), 0),
+          incarnations.getOwnAnnouncement());
+    }
+  }
+
+  private boolean isPending(int sender, long messageId) {
+    return attachments.listReceived(sender, messageId, List.of()).pending();
+  }
+
+  /** {@code filter} tests a sender's index and a message id. */
+  private void requestAttachments(BiPredicate<Integer, Long> filter) {
+    for (AttachmentRequest request : attachments.listRequests(filter)) {
       attachmentRequests.issueRequest(request, incarnations.getOwnAnnouncement());
     }
   }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -50,6 +51,7 @@ public final class ResetNotices implements Topic {
   private final DeviceClock clock;
   private final Transaction transaction;
   private final Timers.Timer purgeTimer;
+  private IntConsumer fenceListener = deviceIndex -> {};
 
   ResetNotices(
       Kernel kernel,
@@ -121,12 +123,18 @@ public final class ResetNotices implements Topic {
     }
   }
 
+  /** Passes each other device whose new incarnation becomes known to {@code listener}. */
+  void setFenceListener(IntConsumer listener) {
+    fenceListener = listener;
+  }
+
   /** Verifies {@code announcement} and, if it is news, ends the streams to older incarnations. */
   public void acceptAnnouncement(Announcement announcement, int ageSeconds) {
     if (incarnations.accept(announcement, ageSeconds)) {
       outbox.readdressNotes(
           Objects.requireNonNull(membership.findMember(announcement.deviceIndex())));
       purgeUndeliverable();
+      fenceListener.accept(announcement.deviceIndex());
       for (Member facility : membership.listFacilities(announcement.deviceIndex())) {
         rerouteCopies(facility);
       }

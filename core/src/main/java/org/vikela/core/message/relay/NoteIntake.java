@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -335,7 +336,7 @@ public final class NoteIntake {
     Member facility = membership.findFacility(stream.destination());
     if (sender != null
         && facility == null
-        && !sender.revoked()
+        && membership.getStanding(sender.index(), stream.senderIncarnation()) != Standing.REVOKED
         && relay.incarnations().mayHaveHad(stream.destinationIncarnation())
         && relay.inbox().isAuthentic(note, sender)) {
       throw relay.incarnations().createFenceAbove(stream.destinationIncarnation());

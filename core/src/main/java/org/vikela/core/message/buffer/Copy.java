@@ -16,7 +16,7 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
-/** What a device keeps on the heap about one copy: 112 bytes. Times are on its age clock. */
+/** What a device keeps on the heap about one copy: 120 bytes. Times are on its age clock. */
 public final class Copy implements RoutedNote {
   /** The most tokens that a copy can hold, and so the highest copy limit. */
   private static final int MAX_TOKENS = 1 << 30;
@@ -74,6 +74,7 @@ public final class Copy implements RoutedNote {
   private boolean placeholder;
   private boolean spareKept;
   private boolean retained;
+  private long peerBits;
 
   /**
    * Describes {@code note}, which had {@code age} at {@code stampMicros}. It has no token until a
@@ -321,6 +322,15 @@ public final class Copy implements RoutedNote {
   /** Returns whether a later note or a repair request set the copy's urgency. */
   public boolean hasInheritedUrgency() {
     return urgent != sentUrgent || priorityStartMicros != createdMicros;
+  }
+
+  /** Returns whether the peer with the bit {@code mask} is known to need no body. Not stored. */
+  public boolean hasPeerBit(long mask) {
+    return (peerBits & mask) != 0;
+  }
+
+  public void setPeerBit(long mask, boolean held) {
+    peerBits = held ? peerBits | mask : peerBits & ~mask;
   }
 
   /** Returns false if the copy is already in the {@link ChangeQueue}. */

@@ -2,6 +2,7 @@ package org.vikela.core.message.exchange;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,7 @@ final class BlockedNoteRetry {
   private final Session session;
   private final Timers.Timer timer;
   private final Set<Copy> scheduledCopies = new HashSet<>();
-  private final Deque<Copy> repeats = new ArrayDeque<>();
+  private final Map<TrafficClass, Deque<Copy>> repeatsByClass = new EnumMap<>(TrafficClass.class);
   private final Map<Integer, Copy> announcedByDestination = new HashMap<>();
 
   BlockedNoteRetry(Timers timers, CopyBuffer buffer, FacilityOutbox facilities, Session session) {
@@ -49,17 +50,22 @@ final class BlockedNoteRetry {
     List<Copy> ownCopies = buffer.getOwnCopies(blocked.getDestination());
     announceOldestPending(blocked.getDestination());
     if (!scheduledCopies.contains(blocked)) {
-      ownCopies.stream().filter(scheduledCopies::add).forEach(repeats::add);
+      ownCopies.stream().filter(scheduledCopies::add).forEach(this::addRepeat);
       timer.scheduleAfter(DELAY_MICROS);
     }
   }
 
-  /** Returns the next held copy to repeat, once the delay has passed. */
-  @Nullable Copy pollRepeat() {
-    while (!repeats.isEmpty() && repeats.element().getTokenCount() == 0) {
-      repeats.remove();
+  /** Returns the next held copy to repeat, down to {@code lowestClass}, after the delay. */
+  @Nullable Copy pollRepeat(TrafficClass lowestClass) {
+    for (Map.Entry<TrafficClass, Deque<Copy>> entry : repeatsByClass.entrySet()) {
+      while (!isPending() && !lowestClass.precedes(entry.getKey()) && !entry.getValue().isEmpty()) {
+        Copy copy = entry.getValue().remove();
+        if (copy.getTokenCount() > 0) {
+          return copy;
+        }
+      }
     }
-    return isPending() ? null : repeats.poll();
+    return null;
   }
 
   boolean isPending() {
@@ -86,6 +92,14 @@ final class BlockedNoteRetry {
                         .createMessage()
                         .writeLong(oldest.getMessageId())));
     scheduledCopies.removeIf(copy -> copy.getDestination() == destination);
-    repeats.removeIf(copy -> copy.getDestination() == destination);
+    repeatsByClass
+        .values()
+        .forEach(repeats -> repeats.removeIf(copy -> copy.getDestination() == destination));
+  }
+
+  private void addRepeat(Copy copy) {
+    repeatsByClass
+        .computeIfAbsent(TrafficClass.ofCopy(copy, false), absent -> new ArrayDeque<>())
+        .add(copy);
   }
 }

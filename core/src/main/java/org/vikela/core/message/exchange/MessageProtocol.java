@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
@@ -47,6 +48,7 @@ public final class MessageProtocol implements Protocol {
   private final TransitScheduler transitScheduler;
 
   private final KeyCache keys = new KeyCache();
+  private final AnswerCache answers;
   private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
   private final Reconnector reconnector;
   private final FreeSpaceMonitor freeSpace;
@@ -76,10 +78,10 @@ public final class MessageProtocol implements Protocol {
             membership,
             index -> sessions.reopen(index, Reopening.ROUTINE));
     settlement = new Settlement(intake);
+    answers = new AnswerCache(relay.buffer());
     transitBuffer = new TransitBuffer(kernel.getClock(), kernel.getTimers());
     transitScheduler =
-        new TransitScheduler(
-            kernel, membership, relay, transitBuffer, paths, index -> requestPoll(index, false));
+        new TransitScheduler(kernel, membership, relay, transitBuffer, paths, this::requestPoll);
     reconnector = new Reconnector(kernel.getClock(), sessions, membership, paths);
     freeSpace = new FreeSpaceMonitor(kernel, index -> sessions.reopen(index, Reopening.PREFERRED));
     localDelivery = new LocalDelivery(kernel, membership, relay, intake);
@@ -245,6 +247,8 @@ public final class MessageProtocol implements Protocol {
             relay,
             kernel,
             handover);
+    AnswerCache.PeerView peerCopies =
+        answers.openView(session.getPeer().index(), session.getPeerIncarnation());
     TransferSender transfers =
         new TransferSender(
             kernel,
@@ -254,15 +258,17 @@ public final class MessageProtocol implements Protocol {
             intake,
             policy,
             new ConfirmationRecorder(buffer, session.getPeer().index(), handover),
+            peerCopies,
             hasEnergyFor);
     OfferSender offers =
         new OfferSender(
             session,
             policy,
+            peerCopies,
             transfers,
             hasEnergyFor,
             wholeIds,
-            copy -> transitScheduler.onCopyOffered(copy, session.getPeer().index()));
+            copies -> transitScheduler.onCopiesOffered(copies, session.getPeer().index()));
     offers.addCopies(buffer.listUnexpiredCopies(kernel.getClock().getAgeMicros()));
     List<RumorExchange> topics = new ArrayList<>();
     for (Topic topic : relay.listTopics()) {
@@ -312,9 +318,14 @@ public final class MessageProtocol implements Protocol {
     Neighbor neighbor = neighborhood.findNeighbor(deviceIndex);
     return neighbor == null
         || neighbor.getHeardMicros() < kernel.getClock().getMonotonicMicros() - AUDIBLE_MICROS
-        || !relay.buffer().getCopies(deviceIndex).isEmpty()
-        || membership.listFacilities(deviceIndex).stream()
-            .anyMatch(facility -> !relay.buffer().getCopies(facility.index()).isEmpty());
+        || streamAddresses(deviceIndex)
+            .anyMatch(address -> !relay.buffer().getCopies(address).isEmpty());
+  }
+
+  /** Returns {@code deviceIndex} and the indexes of its facilities. */
+  Stream<Integer> streamAddresses(int deviceIndex) {
+    return Stream.concat(
+        Stream.of(deviceIndex), membership.listFacilities(deviceIndex).stream().map(Member::index));
   }
 
   private boolean hasNoSession(int peerIndex) {

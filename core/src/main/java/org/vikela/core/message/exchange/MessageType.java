@@ -99,6 +99,8 @@ enum MessageType {
    * first body of a successor.
    */
   PLACEHOLDER(23),
+  /** No content. The urgent bodies that the peer leaves the link free for will not come. */
+  RELEASE(24),
   /** A record of a later version, which is skipped. */
   UNKNOWN(-1);
 

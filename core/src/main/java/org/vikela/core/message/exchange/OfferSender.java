@@ -2,12 +2,15 @@ package org.vikela.core.message.exchange;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.note.Holder;
@@ -36,14 +39,17 @@ final class OfferSender {
 
   private static final int MAX_UNANSWERED_PAGES = 2;
 
+  /** {@code firstClass} is the earliest class of the entries that the peer may lack, if any. */
+  private record Page(List<OfferQueue.Entry> entries, @Nullable TrafficClass firstClass) {}
+
   private final Session session;
   private final TokenPolicy policy;
   private final TransferSender transfers;
   private final Predicate<EnergyUse> hasEnergyFor;
   private final boolean wholeIds;
-  private final Consumer<Copy> answerListener;
-  private final FairQueue unoffered;
-  private final Deque<List<Copy>> unansweredPages = new ArrayDeque<>();
+  private final Consumer<List<Copy>> answerListener;
+  private final OfferQueue unoffered;
+  private final Deque<Page> unansweredPages = new ArrayDeque<>();
 
   /** A copy that changes is offered again once for each priority, which stops forwarding loops. */
   private final IdIndex<Copy> changedUrgentCopies = new IdIndex<>(Copy::getMessageId);
@@ -51,116 +57,136 @@ final class OfferSender {
   private final IdIndex<Copy> changedRoutineCopies = new IdIndex<>(Copy::getMessageId);
   private boolean changedSinceLastPage;
 
-  /** {@code answerListener} gets each offered copy, once the peer's answer has been applied. */
+  /** {@code answerListener} gets each page, once the peer's answer has been applied. */
   OfferSender(
       Session session,
       TokenPolicy policy,
+      AnswerCache.PeerView answers,
       TransferSender transfers,
       Predicate<EnergyUse> hasEnergyFor,
       boolean wholeIds,
-      Consumer<Copy> answerListener) {
+      Consumer<List<Copy>> answerListener) {
     this.session = session;
     this.policy = policy;
     this.transfers = transfers;
     this.hasEnergyFor = hasEnergyFor;
     this.wholeIds = wholeIds;
     this.answerListener = answerListener;
-    unoffered = new FairQueue(policy::isDirect);
+    unoffered = new OfferQueue(session, policy, answers);
   }
 
-  /** Queues those of {@code copies} that the peer should be offered. */
+  /** Queues those of {@code copies}, which are in the buffer's order, that the peer may need. */
   void addCopies(List<Copy> copies) {
+    List<Copy> notes = new ArrayList<>();
     List<Copy> fragments = new ArrayList<>();
     for (Copy copy : copies) {
-      if (!shouldOffer(copy)) {
-        continue;
-      } else if (copy.isFragment()) {
-        fragments.add(copy);
-      } else {
-        unoffered.addCopy(copy);
+      if (shouldOffer(copy)) {
+        (copy.isFragment() ? fragments : notes).add(copy);
       }
-      changedSinceLastPage = true;
     }
     fragments.sort(Copy.SEND_ORDER);
-    fragments.forEach(unoffered::addCopy);
+    notes.addAll(fragments);
+    enqueueCopies(notes);
   }
 
-  void onCopyChanged(Copy copy) {
-    IdIndex<Copy> changedCopies = copy.isUrgent() ? changedUrgentCopies : changedRoutineCopies;
-    if (shouldOffer(copy) && changedCopies.find(copy.getMessageId()) == null) {
-      changedCopies.add(copy);
-      unoffered.addCopy(copy);
-      changedSinceLastPage = true;
+  void onCopiesChanged(List<Copy> copies) {
+    List<Copy> selected = new ArrayList<>();
+    for (Copy copy : copies) {
+      IdIndex<Copy> changedCopies = copy.isUrgent() ? changedUrgentCopies : changedRoutineCopies;
+      if (shouldOffer(copy) && changedCopies.find(copy.getMessageId()) == null) {
+        changedCopies.add(copy);
+        selected.add(copy);
+      }
     }
+    enqueueCopies(selected);
   }
 
+  /** Returns whether an unanswered page has a copy that the peer may lack. */
   boolean isAwaitingAnswer() {
-    return !unansweredPages.isEmpty();
+    return unansweredPages.stream().anyMatch(page -> page.firstClass() != null);
+  }
+
+  boolean isAwaitingUrgentAnswer() {
+    return unansweredPages.stream().anyMatch(page -> page.firstClass() == TrafficClass.URGENT);
+  }
+
+  boolean hasUrgentCopy() {
+    return unoffered.hasUrgentCopy();
   }
 
   /**
    * Returns the size of the copies that are not offered only because accepted ones fill the link.
    */
   long getDeferredBytes() {
-    return transfers.isSaturatedFor(TrafficClass.BACKLOG) ? unoffered.getQueuedBytes() : 0;
+    return transfers.isSaturatedFor(TrafficClass.REPLICA_BACKLOG) ? unoffered.getQueuedBytes() : 0;
   }
 
   void sendPage() {
     if (unoffered.isEmpty()
         || unansweredPages.size() >= (changedSinceLastPage ? MAX_UNANSWERED_PAGES : 1)
-        || (!changedSinceLastPage && transfers.isSaturatedFor(unoffered.getNextClass()))) {
+        || (!changedSinceLastPage && transfers.isSaturatedFor(unoffered.getFirstClass()))) {
       return;
     }
     changedSinceLastPage = false;
-    Map<Integer, List<Copy>> groups = takeGroups();
+    TrafficClass firstClass = unoffered.hasOnlyRechecks() ? null : unoffered.getFirstClass();
+    Map<Integer, List<OfferQueue.Entry>> groups = takeGroups();
     if (groups.isEmpty()) {
       return;
     }
-    List<Copy> page = new ArrayList<>();
+    List<OfferQueue.Entry> page = new ArrayList<>();
     ByteWriter message =
         MessageType.OFFER.createMessage().writeBoolean(wholeIds).writeVarint(groups.size());
     groups.forEach(
-        (code, copies) -> {
-          copies.sort(Copy.SEND_ORDER);
-          writeIds(message.writeVarint(code).writeVarint(copies.size()), copies);
-          page.addAll(copies);
+        (code, entries) -> {
+          entries.sort(Comparator.comparing(OfferQueue.Entry::copy, Copy.SEND_ORDER));
+          writeIds(message.writeVarint(code).writeVarint(entries.size()), entries);
+          page.addAll(entries);
         });
-    unansweredPages.add(page);
+    unansweredPages.add(new Page(page, firstClass));
     session.send(Channel.MESSAGE, message);
   }
 
   void onAnswer(ByteReader message) {
-    List<Copy> page = unansweredPages.poll();
+    Page page = unansweredPages.poll();
     if (page == null) {
       throw new MalformedDataException("an answer arrived with no offer outstanding");
     }
     List<Reply> replies = new ArrayList<>();
-    page.forEach(copy -> replies.add(Reply.read(message)));
+    page.entries().forEach(entry -> replies.add(Reply.read(message)));
     Holder.readTrailer(message, replies, Reply::withHolder);
-    for (int index = 0; index < page.size(); index++) {
-      transfers.onOfferAnswered(page.get(index), replies.get(index));
+    for (int index = 0; index < replies.size(); index++) {
+      transfers.onOfferAnswered(page.entries().get(index), replies.get(index));
     }
-    page.forEach(answerListener);
+    transfers.getExpectation().recordPageEnd();
+    answerListener.accept(
+        page.entries().stream().map(OfferQueue.Entry::copy).collect(Collectors.toList()));
+  }
+
+  private void enqueueCopies(List<Copy> copies) {
+    if (!copies.isEmpty()) {
+      unoffered.addCopies(copies);
+      changedSinceLastPage = true;
+    }
   }
 
   /** Takes a page, grouped by twice the code of the traffic class, plus 1 for direct notes. */
-  private Map<Integer, List<Copy>> takeGroups() {
-    Map<Integer, List<Copy>> groups = new TreeMap<>();
+  private Map<Integer, List<OfferQueue.Entry>> takeGroups() {
+    Map<Integer, List<OfferQueue.Entry>> groups = new TreeMap<>();
     int remainingBytes = session.getBatchBytes() / PAGES_PER_BATCH;
     for (int count = 0; count < MAX_PAGE_SIZE && remainingBytes > 0 && !unoffered.isEmpty(); ) {
-      TrafficClass trafficClass = unoffered.getNextClass();
-      Copy copy = unoffered.removeNext();
+      OfferQueue.Entry entry = unoffered.removeNext();
+      Copy copy = entry.copy();
       boolean direct = policy.isDirect(copy);
       if (copy.getTokenCount() > 0
           && !transfers.isOverQuota(copy)
-          && hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
+          && hasEnergyFor.test(entry.trafficClass().getEnergyUse(direct))) {
         groups
             .computeIfAbsent(
-                2 * trafficClass.getCode()
+                2 * entry.trafficClass().getCode()
                     + (direct ? 1 : 0)
                     + (policy.isForPeerFacility(copy) ? FACILITY_FLAG : 0),
                 code -> new ArrayList<>())
-            .add(copy);
+            .add(entry);
         remainingBytes -= wholeIds || direct ? Long.BYTES : Integer.BYTES;
         count++;
       }
@@ -168,9 +194,10 @@ final class OfferSender {
     return groups;
   }
 
-  private void writeIds(ByteWriter message, List<Copy> copies) {
+  private void writeIds(ByteWriter message, List<OfferQueue.Entry> entries) {
     int previousPrefix = 0;
-    for (Copy copy : copies) {
+    for (OfferQueue.Entry entry : entries) {
+      Copy copy = entry.copy();
       if (wholeIds || policy.isDirect(copy)) {
         message.writeLong(copy.getMessageId());
       } else {

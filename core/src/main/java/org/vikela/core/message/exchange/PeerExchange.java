@@ -3,8 +3,10 @@ package org.vikela.core.message.exchange;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
@@ -43,6 +45,7 @@ final class PeerExchange implements Conversation {
   private final @Nullable Handover handover;
   private final Map<EnergyUse, Boolean> energyInStep = new EnumMap<>(EnergyUse.class);
   private @Nullable Senders senders;
+  private @Nullable SessionScheduler scheduler;
 
   PeerExchange(
       MessageProtocol protocol,
@@ -68,7 +71,7 @@ final class PeerExchange implements Conversation {
     byte[] encodedPaths = paths.writePaths(new ByteWriter()).toByteArray();
     session.send(
         Channel.MESSAGE,
-        new Start(knownIncarnation, largeBuffer, session.getPlan().directOnly(), encodedPaths)
+        new Start(knownIncarnation, largeBuffer, session.getPlan().directOnly(), encodedPaths, true)
             .encode());
     settlement.sendQueries(session);
     handover = protocol.getHandovers().findActiveHandover(peerIndex);
@@ -82,7 +85,7 @@ final class PeerExchange implements Conversation {
     protocol.recordLink(peerIndex);
     switch (MessageType.read(message)) {
       case START -> onStart(Start.read(message));
-      case OFFER -> receiver.onOffer(message);
+      case OFFER -> receiver.onOffer(message, scheduler != null && scheduler.isReserved());
       case ANSWER -> requireSenders().offers().onAnswer(message);
       case BODIES -> receiver.onBodies(message);
       case TOKENS -> receiver.onTokens(message);
@@ -114,29 +117,30 @@ final class PeerExchange implements Conversation {
       case RUMOR_OFFER -> dispatchToTopic(message, RumorExchange::onOffer);
       case RUMOR_REQUEST -> dispatchToTopic(message, RumorExchange::onRequest);
       case RUMORS -> dispatchToTopic(message, RumorExchange::onRumors);
+      case RELEASE -> receiver.getExpectation().onReleased();
       case UNKNOWN -> {}
     }
   }
 
   @Override
   public boolean sendBulk() {
-    if (senders == null) {
+    if (scheduler == null) {
       return false;
     }
-    boolean batchSent = senders.transfers().sendBatch(TrafficClass.BACKLOG);
-    receiver.sendOwnReports();
-    sendOffers(senders);
     paths.sendPathsIfDue();
-    batchSent |= memberSync.sendBatch(batchSent || isAwaitingReply(), this::hasEnergyFor);
-    batchSent |= transit.sendBatch(batchSent || isAwaitingReply(), this::hasEnergyFor);
+    boolean batchSent = scheduler.sendBatch();
     energyInStep.clear();
     return batchSent;
   }
 
   @Override
   public boolean isAwaitingReply() {
-    return senders != null
-        && (senders.offers().isAwaitingAnswer() || senders.transfers().isAwaitingResult());
+    return scheduler != null && scheduler.isAwaitingReply();
+  }
+
+  @Override
+  public boolean hasUrgentWork() {
+    return scheduler != null && scheduler.hasUrgentWork();
   }
 
   @Override
@@ -172,25 +176,22 @@ final class PeerExchange implements Conversation {
 
   /** Offers the changes of one step at once, without waiting for bulk data to leave the radio. */
   void offerChanges(List<Copy> copies, List<Rumor> rumors) {
-    if (senders == null) {
+    if (senders == null || scheduler == null) {
       return;
     }
-    for (Copy copy : copies) {
-      if (copy.getSourceIndex() != peerIndex) {
-        senders.offers().onCopyChanged(copy);
-      }
-    }
+    senders
+        .offers()
+        .onCopiesChanged(
+            copies.stream()
+                .filter(copy -> copy.getSourceIndex() != peerIndex)
+                .collect(Collectors.toList()));
     senders.topics().forEach(topic -> topic.pushAlongPaths(rumors));
-    sendOffers(senders);
+    scheduler.sendOffers();
   }
 
   /** Sends the next fragments, once no earlier channel has data. Returns whether it sent any. */
   boolean sendFragments() {
-    boolean batchSent = senders != null && senders.transfers().sendBatch(TrafficClass.ATTACHMENT);
-    if (senders != null && !batchSent) {
-      // Fragments that were dropped from the queue may have held back the next page.
-      senders.offers().sendPage();
-    }
+    boolean batchSent = scheduler != null && scheduler.sendFragments();
     energyInStep.clear();
     return batchSent;
   }
@@ -217,28 +218,37 @@ final class PeerExchange implements Conversation {
         .notices()
         .listFencedSoleMembers()
         .forEach(member -> announcements.sendAnnouncement(member, 0));
-    sendOffers(senders);
+    scheduler =
+        new SessionScheduler(
+            session,
+            senders,
+            start.releasesLink(),
+            receiver,
+            transit,
+            memberSync,
+            this::hasEnergyFor);
+    scheduler.sendOpeningOffers();
   }
 
   private void onSettlement(ByteReader message) {
     OfferSender offers = requireSenders().offers();
-    settlement.onAnswer(peerIndex, message).forEach(debit -> offers.onCopyChanged(debit.copy()));
+    offers.onCopiesChanged(
+        settlement.onAnswer(peerIndex, message).stream()
+            .map(Debit::copy)
+            .collect(Collectors.toList()));
   }
 
   private void onPaths(ByteReader message) {
     Senders started = requireSenders();
     List<Integer> rerouted = paths.readPaths(message);
     if (!rerouted.isEmpty()) {
-      rerouted.forEach(
-          deviceIndex -> started.offers().addCopies(relay.buffer().getCopies(deviceIndex)));
+      rerouted.stream()
+          .flatMap(protocol::streamAddresses)
+          .distinct()
+          .forEach(address -> started.offers().addCopies(relay.buffer().getCopies(address)));
       started.topics().forEach(RumorExchange::pushRecentAlongPaths);
-      sendOffers(started);
+      Objects.requireNonNull(scheduler).sendOffers();
     }
-  }
-
-  private static void sendOffers(Senders started) {
-    started.offers().sendPage();
-    started.topics().forEach(RumorExchange::sendPage);
   }
 
   /** Skips a topic of a later version. */

@@ -1,12 +1,15 @@
 package org.vikela.core.message.exchange;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.buffer.PlaceholderStore;
@@ -24,6 +27,7 @@ import org.vikela.core.message.relay.Reply;
 import org.vikela.core.message.relay.SecondReceipts;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /** Sends one peer, unasked, the placeholders and facility receipts that accompany notes. */
@@ -37,6 +41,8 @@ final class ReceiptSender {
   private final PlaceholderStore placeholders;
   private final Set<Long> sentPlaceholderIds = new HashSet<>();
   private final Set<Long> sentIds = new HashSet<>();
+  private final Deque<ByteWriter> deferredRecords = new ArrayDeque<>();
+  private boolean deferring;
 
   ReceiptSender(Session session, Membership membership, Relay relay) {
     this.session = session;
@@ -54,9 +60,9 @@ final class ReceiptSender {
    */
   void sendProof(SealedNote note) {
     StreamId stream = note.header().stream();
-    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (sender != null && sender.revoked()) {
-      session.sendRosterUpTo(sender.version());
+    if (membership.getStanding(stream.sender(), stream.senderIncarnation()) == Standing.REVOKED) {
+      Optional.ofNullable(membership.findMember(stream.sender()))
+          .ifPresent(sender -> session.sendRosterUpTo(sender.version()));
     }
     sendPlaceholders(placeholders.listPlaceholdersFor(note.header()));
     Rumor receipt =
@@ -126,6 +132,20 @@ final class ReceiptSender {
     }
   }
 
+  /** While {@code deferring}, signed receipts wait for {@link #sendDeferred}. */
+  void setDeferring(boolean deferring) {
+    this.deferring = deferring;
+  }
+
+  /** Sends a batch of the deferred receipts, and returns whether more remain. */
+  boolean sendDeferred() {
+    for (int byteCount = 0; byteCount < session.getBatchBytes() && !deferredRecords.isEmpty(); ) {
+      byteCount += deferredRecords.element().size();
+      session.send(Channel.MESSAGE, deferredRecords.remove());
+    }
+    return !deferredRecords.isEmpty();
+  }
+
   private @Nullable Rumor findProof(SealedNote note) {
     Rumor own = receipts.getLog().find(note.getMessageId());
     try {
@@ -144,7 +164,12 @@ final class ReceiptSender {
       if (known.hasArrived()) {
         rumor.markArrived();
       }
-      session.send(Channel.MESSAGE, RumorExchange.encodeRumors(topic, List.of(rumor)));
+      ByteWriter record = RumorExchange.encodeRumors(topic, List.of(rumor));
+      if (deferring && !topic.equals(receipts)) {
+        deferredRecords.add(record);
+      } else {
+        session.send(Channel.MESSAGE, record);
+      }
     }
   }
 }

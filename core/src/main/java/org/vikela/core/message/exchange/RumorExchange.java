@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.gossip.Rumor;
@@ -46,6 +47,9 @@ final class RumorExchange {
   private final List<Rumor> unansweredPage = new ArrayList<>();
   private final List<Handover> handovers = new ArrayList<>();
   private long nextSerial;
+
+  /** Which rumors of {@link #unansweredPage} the peer has asked for, until they are sent. */
+  private @Nullable BitSet requested;
 
   /** {@code isNextHop} accepts the devices to which the peer is the next hop of a live path. */
   RumorExchange(
@@ -85,7 +89,12 @@ final class RumorExchange {
     }
   }
 
+  /** Sends the requested rumors, then the next offers. */
   void sendPage() {
+    if (requested != null) {
+      sendRequested(requested);
+      requested = null;
+    }
     if (!unansweredPage.isEmpty() || (nextSerial == log.getEndSerial() && pushed.isEmpty())) {
       return;
     }
@@ -142,6 +151,10 @@ final class RumorExchange {
               + unansweredPage.size()
               + " were offered");
     }
+    requested = missing;
+  }
+
+  private void sendRequested(BitSet missing) {
     if (!missing.isEmpty()) {
       sendRumors(missing.stream().mapToObj(unansweredPage::get).collect(Collectors.toList()));
     }
@@ -181,7 +194,11 @@ final class RumorExchange {
       Rumor rumor = rumors.get(index);
       rumor.markKnownBy(peerIndex);
       if (membership.findMember(rumor.getTarget()) != null) {
+        long endSerial = log.getEndSerial();
         topic.accept(rumor, agesSeconds[index]);
+        if (log.getEndSerial() > endSerial) {
+          session.recordProgress();
+        }
       }
     }
   }

@@ -12,12 +12,20 @@ import org.vikela.core.wire.FieldWriter;
  * @param largeBuffer whether the sender holds so many copies that offers need whole ids
  * @param directOnly whether neither end should offer the other notes to carry
  * @param paths the sender's encoded {@link LivePaths}
+ * @param releasesLink whether the sender sends {@link MessageType#RELEASE}, so that the receiver
+ *     may leave the link free for its urgent notes
  */
-record Start(long knownIncarnation, boolean largeBuffer, boolean directOnly, byte[] paths) {
+record Start(
+    long knownIncarnation,
+    boolean largeBuffer,
+    boolean directOnly,
+    byte[] paths,
+    boolean releasesLink) {
   private static final int INCARNATION_TAG = 1;
   private static final int LARGE_BUFFER_TAG = 2;
   private static final int PATHS_TAG = 3;
   private static final int DIRECT_ONLY_TAG = 4;
+  private static final int RELEASES_LINK_TAG = 5;
 
   static Start read(ByteReader reader) {
     FieldReader fields = new FieldReader(reader);
@@ -25,7 +33,8 @@ record Start(long knownIncarnation, boolean largeBuffer, boolean directOnly, byt
         fields.getVarint(INCARNATION_TAG),
         fields.getBoolean(LARGE_BUFFER_TAG),
         fields.getBoolean(DIRECT_ONLY_TAG),
-        fields.getBytes(PATHS_TAG));
+        fields.getBytes(PATHS_TAG),
+        fields.getBoolean(RELEASES_LINK_TAG));
   }
 
   ByteWriter encode() {
@@ -34,7 +43,8 @@ record Start(long knownIncarnation, boolean largeBuffer, boolean directOnly, byt
         .writeVarint(INCARNATION_TAG, knownIncarnation)
         .writeBoolean(LARGE_BUFFER_TAG, largeBuffer)
         .writeBytes(PATHS_TAG, paths)
-        .writeBoolean(DIRECT_ONLY_TAG, directOnly);
+        .writeBoolean(DIRECT_ONLY_TAG, directOnly)
+        .writeBoolean(RELEASES_LINK_TAG, releasesLink);
     return message;
   }
 }

@@ -61,6 +61,11 @@ final class TokenPolicy {
     return copy.getDestination() != peerIndex && isDirect(copy);
   }
 
+  /** Returns whether a member of the facility of {@code copy} is known to have stored it. */
+  boolean isReplica(Copy copy) {
+    return receipts.isDelivered(copy);
+  }
+
   /** Returns whether {@code copy} is still held and has not expired. */
   boolean isLive(Copy copy) {
     return copy.getTokenCount() > 0 && !receipts.hasExpired(copy);

@@ -54,6 +54,7 @@ final class TransferReceiver {
   private final NoteDeltaCodec codec = new NoteDeltaCodec();
   private final Deque<StagedBody> staged = new ArrayDeque<>();
   private final Set<Integer> pinnedDestinations = new HashSet<>();
+  private final UrgentExpectation expectation = new UrgentExpectation();
   private int stagedBytes;
   private long tokenRecordCount;
   private boolean mayGetTokens;
@@ -91,7 +92,11 @@ final class TransferReceiver {
     peerIndex = session.getPeer().index();
   }
 
-  void onOffer(ByteReader message) {
+  /**
+   * If the link is {@code reserved} for urgent notes, the answer's second receipts follow later.
+   */
+  void onOffer(ByteReader message, boolean reserved) {
+    receiptSender.setDeferring(reserved);
     ByteWriter answer = MessageType.ANSWER.createMessage();
     List<Reply> replies = new ArrayList<>();
     boolean wholeIds = message.readBoolean();
@@ -99,10 +104,9 @@ final class TransferReceiver {
     for (int groupCount = message.readBounded(remainingCount); groupCount > 0; groupCount--) {
       long groupCode = message.readVarint();
       boolean direct = (groupCode & 1) != 0;
-      boolean affordable =
-          hasEnergyFor.test(
-              TrafficClass.ofCode((groupCode & ~OfferSender.FACILITY_FLAG) >>> 1)
-                  .getEnergyUse(direct));
+      TrafficClass trafficClass =
+          TrafficClass.ofCode((groupCode & ~OfferSender.FACILITY_FLAG) >>> 1);
+      boolean affordable = hasEnergyFor.test(trafficClass.getEnergyUse(direct));
       int prefix = 0;
       for (int count = message.readBounded(remainingCount); count > 0; count--) {
         remainingCount--;
@@ -121,8 +125,13 @@ final class TransferReceiver {
         mayGetTokens |= reply.tokenCount() > 0;
         (affordable || !reply.isAcceptance() ? reply : Reply.REFUSED).write(answer);
         replies.add(reply);
+        if (affordable) {
+          expectation.recordAnswer(trafficClass, reply);
+        }
       }
     }
+    receiptSender.setDeferring(false);
+    expectation.recordPageEnd();
     session.send(Channel.MESSAGE, Holder.writeTrailer(answer, replies, Reply::holder));
   }
 
@@ -136,8 +145,24 @@ final class TransferReceiver {
               ? Reply.INCOMPLETE
               : receiveBody(
                   new StagedBody(entry.note(), age, ages.clock().getAgeMicros(), entry.urgent())));
+      expectation.recordBody(
+          entry != null && entry.urgent(), entry == null ? 0 : entry.note().bytes().length);
     }
     sendResult(replies);
+  }
+
+  UrgentExpectation getExpectation() {
+    return expectation;
+  }
+
+  /** Returns whether the peer has yet to send an urgent body, or the tokens of one. */
+  boolean isAwaitingUrgentNote() {
+    return expectation.expectsBody() || (expectation.isLastBodyUrgent() && !staged.isEmpty());
+  }
+
+  /** Sends a batch of the receipts that answers have deferred, and returns whether more remain. */
+  boolean sendDeferredReceipts() {
+    return receiptSender.sendDeferred();
   }
 
   /**
@@ -270,6 +295,9 @@ final class TransferReceiver {
       session.markAttachmentsStarted();
     }
     Reply reply = receiveWithoutToken(body);
+    if (reply.secret().length > 0) {
+      session.recordProgress();
+    }
     if (reply.kind() != Reply.Kind.REFUSED
         && intake.isForThisDevice(body.note().header().stream())) {
       awaitedCount = Math.max(0, awaitedCount - 1);
@@ -302,6 +330,9 @@ final class TransferReceiver {
                   body.urgent(),
                   tokenCount,
                   peerIndex);
+      if (!reply.isRefusal()) {
+        session.recordProgress();
+      }
     }
     if (!pinnedDestinations.isEmpty()) {
       intake.pinCopy(messageId, peerIndex, pinnedDestinations);

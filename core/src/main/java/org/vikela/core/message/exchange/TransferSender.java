@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,8 @@ final class TransferSender {
   private static final int MAX_OVERHEAD_BYTES = 16;
 
   /** A {@code BODIES} record, or a {@code TOKENS} record with its {@code debits}. */
-  private record SentRecord(List<Copy> copies, int bodyBytes, @Nullable List<Debit> debits) {}
+  private record SentRecord(
+      List<Copy> copies, int bodyBytes, boolean urgent, @Nullable List<Debit> debits) {}
 
   private final Session session;
   private final int peerIndex;
@@ -56,6 +58,7 @@ final class TransferSender {
   private final NoteIntake intake;
   private final TokenPolicy policy;
   private final ConfirmationRecorder confirmations;
+  private final AnswerCache.PeerView answers;
   private final Predicate<EnergyUse> hasEnergyFor;
   private final NoteDeltaCodec codec = new NoteDeltaCodec();
   private final AgeCodec ages;
@@ -74,8 +77,11 @@ final class TransferSender {
 
   private final Deque<SentRecord> unanswered = new ArrayDeque<>();
   private final List<Copy> heldBackCopies = new ArrayList<>();
+  private final UrgentExpectation expectation = new UrgentExpectation();
   private int unansweredBytes;
   private boolean relayedInLastBatch;
+  private boolean urgentInLastBatch;
+  private boolean urgentNoteRefused;
 
   TransferSender(
       Kernel kernel,
@@ -85,6 +91,7 @@ final class TransferSender {
       NoteIntake intake,
       TokenPolicy policy,
       ConfirmationRecorder confirmations,
+      AnswerCache.PeerView answers,
       Predicate<EnergyUse> hasEnergyFor) {
     this.session = session;
     this.receipts = receipts;
@@ -92,11 +99,12 @@ final class TransferSender {
     this.intake = intake;
     this.policy = policy;
     this.confirmations = confirmations;
+    this.answers = answers;
     this.hasEnergyFor = hasEnergyFor;
     peerIndex = session.getPeer().index();
     ages = new AgeCodec(kernel.getClock());
     tokens = new TokenSender(session, buffer, policy, ages);
-    queue = new FairQueue(policy::isDirect);
+    queue = new FairQueue(policy::isDirect, copy -> true);
     retry =
         new BlockedNoteRetry(kernel.getTimers(), buffer, relay.outbox().getFacilities(), session);
     fragments = new FragmentAllowance(session.getPlan());
@@ -109,8 +117,34 @@ final class TransferSender {
 
   /** Returns whether accepted notes of {@code trafficClass} or above fill the next batches. */
   boolean isSaturatedFor(TrafficClass trafficClass) {
-    return queue.getQueuedBytes() > 4L * getBatchBytes()
-        && queue.getNextClass().compareTo(trafficClass) <= 0;
+    return queue.getQueuedBytes() > 4L * getBatchBytes() && queue.hasCopyDownTo(trafficClass);
+  }
+
+  boolean hasUrgentBody() {
+    return queue.hasCopyDownTo(TrafficClass.URGENT);
+  }
+
+  boolean hasUrgentBacklog() {
+    return queue.hasCopyDownTo(TrafficClass.URGENT_BACKLOG);
+  }
+
+  /** Returns what the peer expects from this end. */
+  UrgentExpectation getExpectation() {
+    return expectation;
+  }
+
+  /** Returns whether urgent bodies or their tokens have not been answered. */
+  boolean hasUrgentRecordInFlight() {
+    return unanswered.stream().anyMatch(SentRecord::urgent);
+  }
+
+  /** Returns whether the tokens of urgent bodies wait for their acknowledgement. */
+  boolean isAwaitingUrgentResult() {
+    return urgentInLastBatch && isAwaitingResult();
+  }
+
+  boolean wasUrgentNoteRefused() {
+    return urgentNoteRefused;
   }
 
   boolean isOverQuota(Copy copy) {
@@ -131,8 +165,14 @@ final class TransferSender {
     return retry.isPending();
   }
 
-  void onOfferAnswered(Copy copy, Reply reply) {
+  void onOfferAnswered(OfferQueue.Entry entry, Reply reply) {
+    Copy copy = entry.copy();
+    // A member's replicas keep the order of their offers; a carrier's answer can reveal a receipt.
+    BooleanSupplier isReplica =
+        () -> policy.isDirect(copy) ? entry.trafficClass().isReplica() : policy.isReplica(copy);
     confirmations.onOfferAnswered(copy, reply);
+    expectation.recordAnswer(entry.trafficClass(), reply);
+    answers.setHeld(copy, reply.secret().length > 0 || reply.tokenCount() > 0);
     if (reply.kind() == Reply.Kind.NOT_NEEDED || reply.tokenCount() > 0) {
       // The peer may have got the body before a placeholder was sealed.
       receipts.sendPlaceholders(buffer.getPlaceholders().listPlaceholdersFor(copy));
@@ -140,11 +180,11 @@ final class TransferSender {
     if (!reply.isAcceptance()) {
       if (!intake.applyReply(copy, reply, peerIndex)
           || (reply.secret().length > 0 && policy.canRelayAfterReceipt(copy))) {
-        enqueueBody(copy);
+        enqueueBody(copy, isReplica.getAsBoolean());
       }
       recordIfHeldBack(copy, reply);
     } else if (reply.tokenCount() == 0) {
-      enqueueBody(copy);
+      enqueueBody(copy, isReplica.getAsBoolean());
       if (reply.kind() == Reply.Kind.KEY_KNOWN) {
         copiesWithKnownKey.add(copy);
       }
@@ -162,21 +202,25 @@ final class TransferSender {
     if (isAwaitingResult()) {
       return false;
     }
+    boolean urgent = hasUrgentBody();
     List<Copy> batch = unansweredBytes < MAX_UNANSWERED_BYTES ? takeBatch(lowestClass) : List.of();
     boolean relayed = !batch.stream().allMatch(policy::isDirect);
     // Tokens for notes that the peer holds share the commit of the first batch that needs one.
     if (tokens.hasGrants() && (relayedInLastBatch || !relayed)) {
       List<Debit> debits = tokens.sendTokens();
       unanswered.add(
-          new SentRecord(debits.stream().map(Debit::copy).collect(Collectors.toList()), 0, debits));
+          new SentRecord(
+              debits.stream().map(Debit::copy).collect(Collectors.toList()),
+              0,
+              urgentInLastBatch,
+              debits));
     }
     relayedInLastBatch = relayed;
+    urgentInLastBatch = urgent && !batch.isEmpty();
     int previousBytes = unansweredBytes;
     sendBodies(batch);
-    if (batch.stream().noneMatch(policy::isDirect)) {
-      // A body makes its proof unnecessary, so it goes first.
-      sendProofs();
-    }
+    // A body makes its proof unnecessary, so those of the proof's class go first.
+    sendProofs(batch.stream().noneMatch(policy::isDirect));
     return unansweredBytes > previousBytes;
   }
 
@@ -208,6 +252,13 @@ final class TransferSender {
       } else if (debits != null && replies[index].isRefusal()) {
         debits.get(index).refundTokens(intake, peerIndex);
       }
+      answers.setHeld(
+          sent.copies().get(index),
+          debits == null
+              ? replies[index].secret().length > 0
+              : debits.get(index).tokenCount() > 0 && !replies[index].isRefusal());
+      urgentNoteRefused |=
+          sent.copies().get(index).isUrgent() && replies[index].kind() == Reply.Kind.REFUSED;
       applyFinalReply(sent.copies().get(index), replies[index]);
     }
   }
@@ -231,8 +282,12 @@ final class TransferSender {
   }
 
   /** Tells a destination why the notes that it holds back need not wait. */
-  private void sendProofs() {
+  private void sendProofs(boolean forAllNotes) {
+    Predicate<Copy> isDue = copy -> forAllNotes || (copy.isUrgent() && !hasUrgentBody());
     for (Copy copy : heldBackCopies) {
+      if (!isDue.test(copy)) {
+        continue;
+      }
       if (buffer.isOwn(copy)) {
         retry.announceOldestPending(copy.getDestination());
       }
@@ -240,7 +295,7 @@ final class TransferSender {
         receipts.sendProof(buffer.readNote(copy));
       }
     }
-    heldBackCopies.clear();
+    heldBackCopies.removeIf(isDue);
   }
 
   private void applyFinalReply(Copy copy, Reply reply) {
@@ -248,7 +303,7 @@ final class TransferSender {
     switch (reply.kind()) {
       case INCOMPLETE -> {
         codec.forgetKeys();
-        enqueueBody(copy);
+        enqueueBody(copy, policy.isReplica(copy));
       }
       case OVER_QUOTA -> {
         if (copy.isFragment()) {
@@ -261,10 +316,11 @@ final class TransferSender {
     }
   }
 
-  private void enqueueBody(Copy copy) {
+  private void enqueueBody(Copy copy, boolean replica) {
+    answers.setHeld(copy, false);
     if (!copy.isFragment() || fragments.chargeBody(copy)) {
       queuedCopies.add(copy);
-      queue.addCopy(copy);
+      queue.addCopy(copy, replica);
     }
   }
 
@@ -274,31 +330,33 @@ final class TransferSender {
 
   /**
    * The link idles for a round trip after relayed bodies, so later batches of them are doubled. An
-   * urgent note's tokens never wait for routine bodies.
+   * urgent note shares no batch with a later class, whose bodies would delay it or its tokens.
    */
   private List<Copy> takeBatch(TrafficClass lowestClass) {
     List<Copy> batch = new ArrayList<>();
     int remainingBytes = getBatchBytes() * (relayedInLastBatch ? 2 : 1);
-    boolean urgentOnly = false;
+    TrafficClass lastClass = hasUrgentBody() ? TrafficClass.URGENT : lowestClass;
     while (remainingBytes > 0 && batch.size() < OfferSender.MAX_PAGE_SIZE) {
-      Copy copy = takeNext(urgentOnly, lowestClass);
-      if (copy == null) {
+      Copy copy = takeNext(lastClass);
+      if (copy == null && batch.isEmpty() && lastClass != lowestClass) {
+        return takeBatch(lowestClass);
+      } else if (copy == null) {
         break;
       }
       batch.add(copy);
-      urgentOnly |= copy.isUrgent() && !policy.isDirect(copy);
       remainingBytes -= copy.getSizeBytes();
     }
     return batch;
   }
 
-  private @Nullable Copy takeNext(boolean urgentOnly, TrafficClass lowestClass) {
-    Copy repeat = retry.pollRepeat();
-    while (repeat == null && !queue.isEmpty()) {
-      TrafficClass trafficClass = queue.getNextClass();
-      if ((urgentOnly && trafficClass == TrafficClass.ROUTINE)
-          || trafficClass.compareTo(lowestClass) > 0) {
-        break;
+  /** A repeat precedes the queued copies of its class. */
+  private @Nullable Copy takeNext(TrafficClass lowestClass) {
+    while (true) {
+      boolean queued = queue.hasCopyDownTo(lowestClass);
+      TrafficClass trafficClass = queued ? queue.getNextClass() : lowestClass;
+      Copy repeat = retry.pollRepeat(trafficClass);
+      if (repeat != null || !queued) {
+        return repeat;
       }
       Copy copy = queue.removeNext();
       boolean direct = policy.isDirect(copy);
@@ -310,7 +368,6 @@ final class TransferSender {
       }
       copiesWithKnownKey.remove(copy);
     }
-    return repeat;
   }
 
   /** A destination shows each record's notes on arrival, so a batch has several such records. */
@@ -351,11 +408,12 @@ final class TransferSender {
           new NoteDeltaCodec.Entry(note, copy.isUrgent()),
           copiesWithKnownKey.remove(copy));
       payloadBytes += note.getPayloadBytes();
+      expectation.recordBody(copy.isUrgent(), copy.getSizeBytes());
       if (copy.isFragment()) {
         session.markAttachmentsStarted();
       }
     }
-    unanswered.add(new SentRecord(copies, bodyBytes, null));
+    unanswered.add(new SentRecord(copies, bodyBytes, urgentInLastBatch, null));
     unansweredBytes += bodyBytes;
     // A frame arrives whole, so tokens and replies must not share one with bodies.
     session.endFrame();

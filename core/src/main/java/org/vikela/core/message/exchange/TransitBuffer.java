@@ -62,7 +62,10 @@ final class TransitBuffer {
     return Math.max(MIN_RESERVATION_BYTES, noteBytes);
   }
 
-  /** Returns false if {@code body} is past its deadline, is a duplicate, or exceeds a limit. */
+  /**
+   * Returns false if {@code body} is past its deadline, is a duplicate, or exceeds a limit. The
+   * last quarter of the buffer is for urgent bodies.
+   */
   boolean addBody(Body body) {
     int sender = body.getNote().header().stream().sender();
     int byteCount = computeReservationBytes(body.getNote().bytes().length);
@@ -77,7 +80,7 @@ final class TransitBuffer {
     long messageId = body.getNote().getMessageId();
     if (body.deadlineMicros() <= clock.getMonotonicMicros()
         || reservationsById.containsKey(messageId)
-        || totalBytes > MAX_RESERVED_BYTES
+        || totalBytes > MAX_RESERVED_BYTES - (body.isUrgent() ? 0 : MAX_RESERVED_BYTES_PER_SENDER)
         || senderBytes > MAX_RESERVED_BYTES_PER_SENDER) {
       return false;
     }

@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
@@ -45,20 +45,20 @@ final class TransitScheduler {
   private final ReroutingPolicy rerouting;
   private final TransitBuffer transit;
   private final LivePaths paths;
-  private final IntConsumer pollRequester;
+  private final BiConsumer<Integer, Boolean> pollRequester;
   private final Map<Integer, Schedule> schedulesByDestination = new HashMap<>();
 
   /** The schedules whose next attempt waits only for a session with the next hop. */
   private final Set<Schedule> dueSchedules = new LinkedHashSet<>();
 
-  /** {@code pollRequester} is given the next hop of each attempt that becomes due. */
+  /** {@code pollRequester} is given the next hop and the urgency of each due attempt. */
   TransitScheduler(
       Kernel kernel,
       Membership membership,
       Relay relay,
       TransitBuffer transit,
       LivePaths paths,
-      IntConsumer pollRequester) {
+      BiConsumer<Integer, Boolean> pollRequester) {
     clock = kernel.getClock();
     timers = kernel.getTimers();
     this.membership = membership;
@@ -70,18 +70,23 @@ final class TransitScheduler {
     this.pollRequester = pollRequester;
   }
 
-  /** Schedules an attempt if {@code copy} is own or pinned and its live path uses that carrier. */
-  void onCopyOffered(Copy copy, int peerIndex) {
-    int destination = copy.getDestination();
-    if ((copies.isOwn(copy) || copy.isPinned())
-        && !membership.isRecipient(peerIndex, destination)
-        && paths.findNextHop(destination) == peerIndex) {
-      Schedule schedule = schedulesByDestination.computeIfAbsent(destination, Schedule::new);
-      if (!copies.isOwn(copy)) {
-        schedule.pinnedCopies.add(copy);
+  /** Schedules attempts for the own or pinned {@code offered} whose live path uses that carrier. */
+  void onCopiesOffered(List<Copy> offered, int peerIndex) {
+    Set<Schedule> schedules = new LinkedHashSet<>();
+    for (Copy copy : offered) {
+      int destination = copy.getDestination();
+      if ((copies.isOwn(copy) || copy.isPinned())
+          && !membership.isRecipient(peerIndex, destination)
+          && paths.findNextHop(destination) == peerIndex) {
+        Schedule schedule = schedulesByDestination.computeIfAbsent(destination, Schedule::new);
+        if (!copies.isOwn(copy)) {
+          schedule.pinnedCopies.add(copy);
+        }
+        schedules.add(schedule);
       }
-      schedule.resumeTimer();
     }
+    // Each takes time linear in the destination's delivered copies.
+    schedules.forEach(Schedule::resumeTimer);
   }
 
   boolean hasDueAttempt(int nextHop) {
@@ -127,8 +132,7 @@ final class TransitScheduler {
     void startAttempt() {
       long nowMicros = clock.getMonotonicMicros();
       long deadlineMicros = nowMicros + Math.min(intervalMicros, TransitBuffer.MAX_TIMEOUT_MICROS);
-      boolean urgent =
-          streamPendingCopies().anyMatch(copy -> copy.isUrgent() && !copy.isFragment());
+      boolean urgent = isUrgent();
       nextAttemptMicros = nowMicros + intervalMicros;
       timer.scheduleAt(deadlineMicros);
       boolean bodyAdded = false;
@@ -153,6 +157,10 @@ final class TransitScheduler {
       }
     }
 
+    private boolean isUrgent() {
+      return streamPendingCopies().anyMatch(copy -> copy.isUrgent() && !copy.isFragment());
+    }
+
     /** With no copy to send, the timer stays off until the next offer along a live path. */
     private void onTimeout() {
       pinnedCopies.removeIf(copy -> copy.getTokenCount() == 0);
@@ -163,7 +171,7 @@ final class TransitScheduler {
         timer.scheduleAt(nextAttemptMicros);
       } else if (!selectCopies().isEmpty()) {
         dueSchedules.add(this);
-        pollRequester.accept(findNextHop());
+        pollRequester.accept(findNextHop(), isUrgent());
       }
     }
 

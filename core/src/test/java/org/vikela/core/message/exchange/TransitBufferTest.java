@@ -25,7 +25,7 @@ class TransitBufferTest {
 
   @Test
   void forwardedBodyIsRejectedWhenItReturns() {
-    Body body = createBody(network.getDevice(0));
+    Body body = createBody(network.getDevice(0), false);
     assertThat(addBody(body)).isTrue();
     assertThat(buffer.takeBodies(candidate -> true, 1)).containsExactly(body);
 
@@ -35,29 +35,41 @@ class TransitBufferTest {
   @Test
   void byteLimitsApplyUntilTheDeadline() {
     List<TestDevice> senders = network.getDevices().subList(0, 5);
-    assertThat(senders.stream().map(this::fillBuffer)).containsExactly(8L, 8L, 8L, 8L, 2L);
+    assertThat(senders.stream().map(sender -> fillBuffer(sender, true)))
+        .containsExactly(8L, 8L, 8L, 8L, 2L);
 
     network.runFor(2 * Micros.MINUTE);
 
     assertThat(buffer.hasBody(body -> true)).isFalse();
-    assertThat(fillBuffer(senders.get(4))).isEqualTo(8);
+    assertThat(fillBuffer(senders.get(4), true)).isEqualTo(8);
+  }
+
+  @Test
+  void routineBodiesLeaveSpaceForUrgentOnes() {
+    network.getDevices().subList(0, 4).forEach(sender -> fillBuffer(sender, false));
+
+    assertThat(fillBuffer(network.getDevice(4), false)).isZero();
+    assertThat(fillBuffer(network.getDevice(4), true)).isEqualTo(8);
   }
 
   /** Returns how many of ten bodies from {@code sender} the buffer admits. */
-  private long fillBuffer(TestDevice sender) {
-    return Stream.generate(() -> createBody(sender)).limit(10).filter(this::addBody).count();
+  private long fillBuffer(TestDevice sender, boolean urgent) {
+    return Stream.generate(() -> createBody(sender, urgent))
+        .limit(10)
+        .filter(this::addBody)
+        .count();
   }
 
   private boolean addBody(Body body) {
     return destination.call(services -> buffer.addBody(body));
   }
 
-  private Body createBody(TestDevice sender) {
+  private Body createBody(TestDevice sender, boolean urgent) {
     long messageId = TestApp.sendNote(sender, destination, "x".repeat(60_000));
     byte[] row =
         sender.getStore().get(MessageTables.SEALED_NOTE, MessageTables.encodeKey(messageId));
     return new Body(
-        new StagedBody(SealedNote.decode(Objects.requireNonNull(row)), Age.ZERO, 0, false),
+        new StagedBody(SealedNote.decode(Objects.requireNonNull(row)), Age.ZERO, 0, urgent),
         sender.getIndex(),
         destination.getMonotonicMicros() + Micros.MINUTE);
   }

@@ -277,9 +277,7 @@ public final class Device {
             && (loaded.messages().releaseFlash()
                 || loaded.files().releaseFlash(essentialCommitPending, replicatedKeys));
     essentialCommitPending = false;
-    if (evictsFiles) {
-      loaded.membership().recordOwnReplacement();
-    } else {
+    if (!evictsFiles) {
       // This is the last attempt, and it writes only what the load needs, such as a fence.
       kernel.getTransaction().allowReserve();
     }

@@ -73,11 +73,6 @@ public record Member(
     return isDeviceRevocation() || isReplacement();
   }
 
-  /** Returns -1 for an entry of a device's first handset that is no revocation. */
-  int getWithdrawnGeneration() {
-    return revoked ? generation : generation - 1;
-  }
-
   /** Returns the incarnation of this handset until it fences itself. */
   public long getFirstIncarnation() {
     return getFirstIncarnationOf(generation);

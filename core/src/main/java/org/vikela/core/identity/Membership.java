@@ -8,15 +8,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.MalformedDataException;
 
 /** A device's view of the programme: who it is, who else is enrolled, and their group key. */
@@ -26,11 +23,9 @@ public final class Membership {
   private final StoredRosterLog log;
   private final Roster roster;
   private final RosterRecovery recovery;
-  private final WithdrawalTimes withdrawalTimes;
   private final RosterBackup backup;
   private final RevokedHandsets revokedHandsets;
   private final List<Consumer<Member>> listeners = new ArrayList<>();
-  private final List<Consumer<Member>> revocationListeners = new ArrayList<>();
   private final List<Runnable> groupKeyListeners = new ArrayList<>();
   private final List<Runnable> settingsListeners = new ArrayList<>();
   private final List<Runnable> moveListeners = new ArrayList<>();
@@ -41,18 +36,18 @@ public final class Membership {
 
   public Membership(Identity identity, Kernel kernel) {
     Transaction transaction = kernel.getTransaction();
-    withdrawalTimes = new WithdrawalTimes(kernel, identity);
     this.identity = identity;
     self = identity.getMember();
     log = new StoredRosterLog(identity.roster(), transaction);
     roster = log.getRoster();
-    backup = new RosterBackup(kernel, identity.keys(), log, withdrawalTimes);
-    backup.reconcileEntries();
+    backup = new RosterBackup(kernel, identity.keys(), log);
+    List<RosterEntry> restoredEntries = backup.reconcileEntries();
     revokedHandsets = new RevokedHandsets(kernel, roster, log.getRevocationVersion());
     self = roster.findLatestEdit(self);
     keyring = new FacilityKeyring(roster, identity.keys(), self.index());
     recovery = new RosterRecovery(transaction);
     standings = new Standings(kernel, roster, recovery, revokedHandsets);
+    restoredEntries.forEach(standings::recordRevocations);
     if (transaction.getLostRows().affectsAny(StoredRosterLog.ENTRIES, StoredRosterLog.STATE)) {
       recovery.startRecovery();
     }
@@ -81,16 +76,6 @@ public final class Membership {
         : null;
   }
 
-  /** Calls the revocation listeners for what this load has restored from the commit counter. */
-  public void notifyRestoredRevocations() {
-    backup.getRestoredRevocations().forEach(this::notifyRevocation);
-  }
-
-  /** During a load, returns the facilities whose key rotation only the commit counter had. */
-  public List<Member> listRestoredRotations() {
-    return listMembers().stream().filter(backup::isKeyNewerThanStored).collect(Collectors.toList());
-  }
-
   /** Returns the standing of the handset that had {@code incarnation}. */
   public Standing getStanding(int index, long incarnation) {
     return standings.getStanding(index, incarnation);
@@ -112,34 +97,6 @@ public final class Membership {
   /** Returns the entry in force at {@code rosterVersion}, or else the earliest known one. */
   public @Nullable Member findMemberAt(int index, int rosterVersion) {
     return roster.findMemberAt(index, rosterVersion);
-  }
-
-  /** Returns when the handset that had {@code incarnation} was withdrawn, if it was. */
-  public WithdrawalTimes.@Nullable Cutoff findCutoff(int index, long incarnation) {
-    RosterEntry withdrawal = roster.findFirstWithdrawal(index, Member.getGenerationOf(incarnation));
-    return withdrawal == null ? null : withdrawalTimes.getCutoff(withdrawal);
-  }
-
-  /** Writes the fields that follow {@code entry} in a {@code message} to a peer. */
-  public void writeSenderFields(RosterEntry entry, ByteWriter message) {
-    if (WithdrawalTimes.hasCutoff(roster, entry.getMember())) {
-      withdrawalTimes.writeFields(entry, message);
-      withdrawalTimes.commitNewRows();
-    }
-  }
-
-  /** Saves the previous handset's cutoff at the first load, as no other device may have it. */
-  public void recordOwnReplacement() {
-    if (WithdrawalTimes.mayWithdrawPublisher(roster, self)) {
-      findCutoff(self.index(), Member.getFirstIncarnationOf(self.getWithdrawnGeneration()));
-      withdrawalTimes.commitNewRows();
-    }
-  }
-
-  /** Returns whether {@code entry} took effect before the time that {@code senderFields} state. */
-  public boolean hasEarlierCutoff(RosterEntry entry, FieldReader senderFields) {
-    return WithdrawalTimes.isStoredWithdrawal(roster, entry)
-        && withdrawalTimes.hasEarlierCutoff(entry, senderFields);
   }
 
   /** Returns 16 hexadecimal digits that tell this programme from any other. */
@@ -273,14 +230,6 @@ public final class Membership {
     listeners.add(listener);
   }
 
-  /**
-   * Calls {@code listener} with each new revocation, even if its device's replacement came first,
-   * and again if its cutoff becomes earlier.
-   */
-  public void addRevocationListener(Consumer<Member> listener) {
-    revocationListeners.add(listener);
-  }
-
   /** Calls {@code listener} in the transaction that moves this handset to another village. */
   public void addMoveListener(Runnable listener) {
     moveListeners.add(listener);
@@ -303,23 +252,13 @@ public final class Membership {
 
   /** Verifies and stores {@code entry} if its version is new, or it withdraws another handset. */
   public void acceptEntry(RosterEntry entry) {
-    acceptEntry(entry, new FieldReader(new byte[0]));
-  }
-
-  /** Accepts {@code entry} with the fields of its sender's {@link #writeSenderFields}. */
-  public void acceptEntry(RosterEntry entry, FieldReader senderFields) {
     int version = entry.getMember().version();
     if (!log.hasEntry(version)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      withdrawalTimes.recordFirstArrival(roster, entry, senderFields);
       saveEntry(entry);
     } else if (log.isNewForkedRevocation(entry)) {
       requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      withdrawalTimes.recordFirstArrival(roster, entry, senderFields);
       saveForkedRevocation(entry);
-    } else if (WithdrawalTimes.isStoredWithdrawal(roster, entry)
-        && withdrawalTimes.recordArrival(entry, senderFields)) {
-      recordChange(entry);
     }
   }
 
@@ -344,10 +283,9 @@ public final class Membership {
   }
 
   /** Imports {@code entry} and returns true if it is a revocation whose version has another. */
-  public boolean importForkedRevocation(RosterEntry entry, ClockStamp uploadStamp) {
+  public boolean importForkedRevocation(RosterEntry entry) {
     boolean forked = entry.getMember().isDeviceRevocation() && log.hasOtherEntry(entry);
     if (forked && log.isNewForkedRevocation(entry)) {
-      withdrawalTimes.recordImport(entry, uploadStamp);
       saveForkedRevocation(entry);
     }
     return forked;
@@ -358,20 +296,11 @@ public final class Membership {
    * take several transactions, and returns whether the import is complete.
    */
   public boolean importEntries(RosterLog newer, int maxEntryCount) {
-    return importEntries(newer, maxEntryCount, ClockStamp.UNKNOWN);
-  }
-
-  /** Imports a roster from a machine whose clocks read {@code uploadStamp}. */
-  public boolean importEntries(RosterLog newer, int maxEntryCount, ClockStamp uploadStamp) {
     log.requireSameProgram(newer);
     int lastVersion = Math.min(newer.getVersion(), getVersion() + maxEntryCount);
     for (int version = getVersion() + 1; version <= lastVersion; version++) {
       if (!log.hasEntry(version)) {
-        RosterEntry entry = newer.getEntry(version);
-        if (WithdrawalTimes.hasCutoff(roster, entry.getMember())) {
-          withdrawalTimes.recordImport(entry, uploadStamp);
-        }
-        saveEntry(entry);
+        saveEntry(newer.getEntry(version));
       }
     }
     GroupKey key = newer.findGroupKey();
@@ -428,21 +357,10 @@ public final class Membership {
     return revokedHandsets;
   }
 
-  private void recordChange(RosterEntry signed) {
-    backup.recordEntry(signed);
-    Member entry = signed.getMember();
-    notifyRevocation(signed);
-    standings.notifyEntry(entry.index());
-  }
-
-  private void notifyRevocation(RosterEntry signed) {
-    standings.recordRevocations(signed);
-    Member entry = signed.getMember();
-    Member handset =
-        entry.revoked() ? findHandset(entry.index(), entry.getFirstIncarnation()) : null;
-    if (handset != null && handset.revoked() && !signed.listRevokedGenerations().isEmpty()) {
-      revocationListeners.forEach(listener -> listener.accept(handset));
-    }
+  private void recordChange(RosterEntry entry) {
+    backup.recordEntry(entry);
+    standings.recordRevocations(entry);
+    standings.notifyEntry(entry.getMember().index());
   }
 
   private void saveEntry(RosterEntry entry) {

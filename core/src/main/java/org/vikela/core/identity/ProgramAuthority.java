@@ -13,7 +13,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.platform.Reading;
 
 /** The holder of the programme key, who adds, replaces and revokes devices and facilities. */
 public final class ProgramAuthority {
@@ -30,8 +29,6 @@ public final class ProgramAuthority {
   private final Map<Integer, String> villageNames = new HashMap<>();
   private @Nullable GroupKey groupKey;
   private @Nullable LongSupplier wallClock;
-  private long bootId = Reading.UNKNOWN_BOOT_ID;
-  private LongSupplier monotonicClock = () -> 0;
   private int lastWithdrawalVersion;
   private int withdrawalCount;
 
@@ -57,16 +54,6 @@ public final class ProgramAuthority {
   /** Sets the source of the date, in Unix milliseconds, that a withdrawal states. */
   public ProgramAuthority setWallClock(LongSupplier wallClock) {
     this.wallClock = wallClock;
-    return this;
-  }
-
-  /**
-   * Sets the source of {@link Reading#monotonicMicros} for the entries that {@link #setWallClock}
-   * dates. Without it, such an entry takes effect only when the first device gets it.
-   */
-  public ProgramAuthority setBootClock(long bootId, LongSupplier monotonicClock) {
-    this.bootId = bootId;
-    this.monotonicClock = monotonicClock;
     return this;
   }
 
@@ -386,11 +373,8 @@ public final class ProgramAuthority {
 
   private Member signWithdrawal(Member device, PublicKeys keys, HandsetStatement handsets) {
     boolean excludesKey = excludesKey(device);
-    ClockStamp stamp =
-        wallClock == null
-            ? null
-            : new ClockStamp(wallClock.getAsLong(), bootId, monotonicClock.getAsLong());
-    appendEntry(RosterEntry.signWithdrawal(device, keys, handsets, stamp, programKeys));
+    Long wallMillis = wallClock == null ? null : wallClock.getAsLong();
+    appendEntry(RosterEntry.signWithdrawal(device, keys, handsets, wallMillis, programKeys));
     if (!excludesKey) {
       return device;
     }

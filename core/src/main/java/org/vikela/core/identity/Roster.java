@@ -299,12 +299,12 @@ public final class Roster {
   }
 
   /** Returns the first entry that revoked or replaced a handset, if there is one. */
-  public @Nullable RosterEntry findFirstWithdrawal(int index, long generation) {
+  @Nullable RosterEntry findFirstWithdrawal(int index, long generation) {
     Member end = null;
     int version = findValue(roster -> roster.latestVersions, index);
     while (version != LongIntMap.ABSENT) {
       Member stored = log.getMember(version);
-      // A replacement has its own cutoff, even if the handset that it enrolled is revoked.
+      // A replacement ends the earlier handset, even if the one that it enrolled is revoked.
       Member entry = stored.generation() > generation ? stored : applyRevocation(stored);
       if (entry.generation() > generation
           || (entry.generation() == generation && entry.revoked())) {

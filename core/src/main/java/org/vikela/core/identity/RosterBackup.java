@@ -3,9 +3,8 @@ package org.vikela.core.identity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
@@ -14,15 +13,13 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * Copies the stored roster entries, their cutoffs and the group key to the commit counter, and
- * restores at each load those that the store lacks. A restore or wipe of the store thus undoes no
- * withdrawal.
+ * Copies the stored roster entries and the group key to the commit counter, and restores at each
+ * load those that the store lacks. A restore or wipe of the store thus undoes no withdrawal.
  */
 final class RosterBackup {
   private static final int ENTRY_TAG = 1;
-  private static final int CUTOFF_TAG = 2;
 
-  /** The entry is a withdrawal of another branch. */
+  /** The entry is a withdrawal of another branch. Release 0.5.0 used tag 2. */
   private static final int FORKED_TAG = 3;
 
   /** The only field of a record that has no entry. */
@@ -33,68 +30,46 @@ final class RosterBackup {
 
   private final Kernel kernel;
   private final StoredRosterLog log;
-  private final WithdrawalTimes withdrawalTimes;
   private final BackupCipher cipher;
 
   /** Encrypted, by {@link #getEntryId} or key generation. */
   private final Map<Long, byte[]> pendingRecords = new LinkedHashMap<>();
 
-  private final Set<RosterEntry> restoredRevocations = new LinkedHashSet<>();
-  private final Map<Integer, Long> storedKeyGenerations = new LinkedHashMap<>();
   private long availableBytes;
   private @Nullable GroupKey recordedKey;
 
-  RosterBackup(
-      Kernel kernel, PrivateKeys keys, StoredRosterLog log, WithdrawalTimes withdrawalTimes) {
+  RosterBackup(Kernel kernel, PrivateKeys keys, StoredRosterLog log) {
     this.kernel = kernel;
     this.log = log;
-    this.withdrawalTimes = withdrawalTimes;
     cipher = new BackupCipher(keys, log.getProgramKeys());
     kernel.addCommitListener(this::appendRecords);
     kernel.addCommitListener(this::scheduleUnsavedEntries);
   }
 
-  /** Gives the store and the counter what only the other has. */
-  void reconcileEntries() {
-    log.getRoster().getMembers().stream()
-        .filter(Member::isFacility)
-        .forEach(entry -> storedKeyGenerations.put(entry.index(), getKeyGeneration(entry)));
+  /** Gives the store and the counter what only the other has. Returns what the store lacked. */
+  List<RosterEntry> reconcileEntries() {
     availableBytes = computeAvailableBytes();
     LongIntMap recordedVersions = new LongIntMap();
-    Map<Long, FieldReader> cutoffRecords = new LinkedHashMap<>();
+    List<RosterEntry> restoredEntries = new ArrayList<>();
     scanEntryRecords(
         record -> {
           RosterEntry entry = RosterEntry.decode(record.getBytes(ENTRY_TAG));
           recordedVersions.put(getEntryId(entry), entry.getMember().version());
           if (restoreEntry(entry, record.getBoolean(FORKED_TAG))) {
-            markRestored(entry);
-          }
-          if (record.hasField(CUTOFF_TAG)) {
-            cutoffRecords.put(getEntryId(entry), record);
+            restoredEntries.add(entry);
           }
         });
-    for (FieldReader record : cutoffRecords.values()) {
-      RosterEntry entry = RosterEntry.decode(record.getBytes(ENTRY_TAG));
-      FieldReader cutoff = record.getFields(CUTOFF_TAG);
-      int order = withdrawalTimes.compareWithBackup(entry, cutoff);
-      if (order > 0) {
-        withdrawalTimes.restoreCutoff(entry, cutoff);
-        markRestored(entry);
-      } else if (order < 0) {
-        recordEntry(entry);
-      }
-    }
     // An upgrade, a new counter, damage or a crash after the commit leaves entries unrecorded.
     log.scanCommittedEntries(
         entry -> {
-          if (recordedVersions.get(getEntryId(entry)) == LongIntMap.ABSENT
-              || (!cutoffRecords.containsKey(getEntryId(entry)) && hasCutoff(entry))) {
+          if (recordedVersions.get(getEntryId(entry)) == LongIntMap.ABSENT) {
             recordEntry(entry);
           }
         });
     reconcileGroupKey();
     appendRecords();
     scheduleUnsavedEntries();
+    return restoredEntries;
   }
 
   /** Later rows refer to the restored entries, so the first commit with space must store them. */
@@ -110,22 +85,7 @@ final class RosterBackup {
     return kernel.hasSpareSpace() ? kernel.getTransaction().getFreeBytes() / FREE_SPACE_DIVISOR : 0;
   }
 
-  /** Returns the revocations that the store lacked, or had with a later cutoff. */
-  Set<RosterEntry> getRestoredRevocations() {
-    return restoredRevocations;
-  }
-
-  /** Returns whether the key of {@code facility} is newer than the store's was at this load. */
-  boolean isKeyNewerThanStored(Member facility) {
-    return getKeyGeneration(facility) > storedKeyGenerations.getOrDefault(facility.index(), 0L);
-  }
-
-  private static long getKeyGeneration(Member entry) {
-    Facility facility = entry.facility();
-    return facility == null ? 0 : facility.keyGeneration();
-  }
-
-  /** Copies the stored {@code entry} and its present cutoff after the next commit. */
+  /** Copies the stored {@code entry} after the next commit. */
   void recordEntry(RosterEntry entry) {
     int version = entry.getMember().version();
     boolean forked = !log.hasEntry(version) || !log.getEntry(version).isSameChange(entry);
@@ -133,9 +93,6 @@ final class RosterBackup {
         new FieldWriter()
             .writeBytes(ENTRY_TAG, entry.getEncoded())
             .writeBoolean(FORKED_TAG, forked);
-    if (hasCutoff(entry)) {
-      record.writeFields(CUTOFF_TAG, withdrawalTimes.encodeBackup(entry));
-    }
     pendingRecords.put(getEntryId(entry), cipher.encryptRecord(record.toByteArray()));
   }
 
@@ -170,16 +127,6 @@ final class RosterBackup {
         && recordedKey.getRosterVersion() <= log.getVersion()) {
       log.restoreGroupKey(recordedKey, availableBytes > 0);
     }
-  }
-
-  private void markRestored(RosterEntry entry) {
-    if (!entry.listRevokedGenerations().isEmpty()) {
-      restoredRevocations.add(entry);
-    }
-  }
-
-  private boolean hasCutoff(RosterEntry entry) {
-    return entry.getMember().isWithdrawal() && withdrawalTimes.hasRow(entry);
   }
 
   /** On a full disk, {@code entry} stays on the heap until a commit has space for it. */

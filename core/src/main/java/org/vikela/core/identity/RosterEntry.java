@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -26,9 +25,10 @@ public final class RosterEntry {
   private static final int WRAPPED_SEEDS_TAG = 2;
   private static final int SETTINGS_TAG = 3;
   private static final int SIGNING_TIME_TAG = 4;
-  private static final int SIGNING_BOOT_ID_TAG = 5;
-  private static final int SIGNING_UPTIME_TAG = 6;
+
+  /** Release 0.5.0 used tags 5 and 6. */
   private static final int HANDSETS_TAG = 7;
+
   private static final int CUT_PART_TAG = 8;
 
   private final Member member;
@@ -50,16 +50,12 @@ public final class RosterEntry {
       Member member,
       PublicKeys keys,
       HandsetStatement handsets,
-      @Nullable ClockStamp stamp,
+      @Nullable Long wallMillis,
       PrivateKeys programKeys) {
-    FieldWriter fields = new FieldWriter().writeFields(HANDSETS_TAG, handsets.encode());
-    if (stamp != null) {
-      fields.writeLong(SIGNING_TIME_TAG, stamp.wallMillis());
-    }
-    if (stamp != null && stamp.bootId() != Reading.UNKNOWN_BOOT_ID) {
-      fields.writeLong(SIGNING_BOOT_ID_TAG, stamp.bootId());
-      fields.writeLong(SIGNING_UPTIME_TAG, stamp.monotonicMicros());
-    }
+    FieldWriter fields =
+        new FieldWriter()
+            .writeFields(HANDSETS_TAG, handsets.encode())
+            .writeOptionalLong(SIGNING_TIME_TAG, wallMillis);
     return signWithFields(member, keys, fields, programKeys);
   }
 
@@ -147,11 +143,8 @@ public final class RosterEntry {
     return encoded;
   }
 
-  /**
-   * Returns the date of a revocation, or of a publisher's or facility member's replacement, or
-   * {@link Long#MAX_VALUE}.
-   */
-  public long getSigningWallMillis() {
+  /** Returns the date of a withdrawal, or {@link Long#MAX_VALUE}. No device's verdict uses it. */
+  long getSigningWallMillis() {
     return getFields().getLong(SIGNING_TIME_TAG, Long.MAX_VALUE);
   }
 
@@ -182,14 +175,6 @@ public final class RosterEntry {
     return fields.hasField(HANDSETS_TAG)
         ? HandsetStatement.decode(fields.getFields(HANDSETS_TAG))
         : HandsetStatement.EMPTY;
-  }
-
-  ClockStamp getSigningStamp() {
-    FieldReader fields = getFields();
-    return new ClockStamp(
-        getSigningWallMillis(),
-        fields.getLong(SIGNING_BOOT_ID_TAG, Reading.UNKNOWN_BOOT_ID),
-        fields.getLong(SIGNING_UPTIME_TAG, 0));
   }
 
   /** Ignores the signing time, so that a change can be repeated in a restored roster. */

@@ -94,7 +94,11 @@ public final class Format2Migration {
 
   /** Returns the converters in the order in which they run. */
   private static List<RowConverter> listConverters() {
-    return List.of(InboxConverter::convertRows, new Format2Outbox(), new SearchIndexConverter());
+    return List.of(
+        new Format2Roster(),
+        InboxConverter::convertRows,
+        new Format2Outbox(),
+        new SearchIndexConverter());
   }
 
   void runMigration(

@@ -15,7 +15,7 @@ import org.vikela.core.wire.FieldWriter;
  *
  * @param rosterVersion the version up to which the sender has every entry
  * @param rosterInDoubt whether the sender lost its store and has not received a roster since
- * @param revocationDigest of the sender's revoked handsets; 0 if none, and from release 0.4.0
+ * @param revocationDigest of the sender's revoked handsets; 0 if none
  * @param keyGeneration the generation of the sender's newest group key
  * @param channels the sender's version range for each channel code
  * @param entry the sender's own entry, for a peer whose roster is older

@@ -5,13 +5,11 @@ import java.util.Iterator;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.GroupKey;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.FieldReader;
 
 /** Sends a peer the roster entries and the group key that it lacks, and stores what it sends. */
 final class RosterSync implements Conversation {
@@ -68,12 +66,12 @@ final class RosterSync implements Conversation {
     long code = message.readVarint();
     if (code == ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
-      acceptEntry(entry, message);
+      membership.acceptEntry(entry);
       peerVersion = Math.max(peerVersion, entry.getMember().version());
       compareWithHello();
     } else if (code == DETACHED_ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
-      acceptEntry(entry, message);
+      membership.acceptEntry(entry);
       sharedDetachedVersions.add(entry.getMember().version());
       compareWithHello();
     } else if (code == REVOCATION_REQUEST && unsentRevocations == null) {
@@ -131,26 +129,10 @@ final class RosterSync implements Conversation {
     }
   }
 
-  /** A withdrawn handset is not trusted about the time of its withdrawal; its successor is. */
-  private void acceptEntry(RosterEntry entry, ByteReader senderFields) {
-    Member member = entry.getMember();
-    Member peer = session.getPeer();
-    if (member.withdrawsHandset(peer) && member.generation() >= peer.generation()) {
-      membership.acceptEntry(entry);
-    } else {
-      FieldReader fields = new FieldReader(senderFields);
-      membership.acceptEntry(entry, fields);
-      if (membership.hasEarlierCutoff(entry, fields)) {
-        sendDetachedEntry(entry);
-      }
-    }
-  }
-
   void sendDetachedEntry(RosterEntry entry) {
-    ByteWriter message =
-        new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded());
-    membership.writeSenderFields(entry, message);
-    session.send(Channel.ROSTER, message);
+    session.send(
+        Channel.ROSTER,
+        new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded()));
   }
 
   private void startRevocations() {
@@ -171,9 +153,7 @@ final class RosterSync implements Conversation {
 
   /** Returns the size of the message. */
   private int sendNextEntry() {
-    RosterEntry entry = log.getEntry(++peerVersion);
-    ByteWriter message = encodeEntry(entry);
-    membership.writeSenderFields(entry, message);
+    ByteWriter message = encodeEntry(log.getEntry(++peerVersion));
     int sizeBytes = message.size();
     session.send(Channel.ROSTER, message);
     return sizeBytes;
@@ -204,7 +184,7 @@ final class RosterSync implements Conversation {
 
   /** Records the peer as a witness once this device has its entries, or else detects a fork. */
   private void compareWithHello() {
-    // An older peer compares once it has caught up, but takes a digest of 0 for release 0.4.0.
+    // An older peer compares once it has caught up, unless this digest is 0.
     boolean comparable =
         membership.getRevocationDigest() == 0
             ? log.getVersion() >= peerHello.rosterVersion()

@@ -96,10 +96,10 @@ public final class Session {
     }
   }
 
-  /** Sends {@code withdrawal} with its age, to a peer that may have heard of it only later. */
-  public void sendWithdrawal(RosterEntry withdrawal) {
+  /** Sends {@code entry} before any later message, whichever versions the peer has. */
+  public void sendRosterEntry(RosterEntry entry) {
     if (conversations.get(Channel.ROSTER) instanceof RosterSync sync) {
-      sync.sendDetachedEntry(withdrawal);
+      sync.sendDetachedEntry(entry);
     }
   }
 

@@ -153,7 +153,7 @@ class CatalogCutPropertyTest {
     switch (variation.nextInt(6)) {
       case 0 -> first.setWallMillis(first.getWallMillis() + offsetMicros / Micros.MILLISECOND);
       case 1 -> source.setWallMillis(source.getWallMillis() + offsetMicros / Micros.MILLISECOND);
-      case 2 -> authority.setClockOffsets(offsetMicros, 0);
+      case 2 -> authority.setWallOffset(offsetMicros);
       case 3 -> {
         first.setPaused(true);
         network.runFor(Micros.HOUR);

@@ -120,7 +120,7 @@ final class InboxHistory extends FacilityFixture {
     long pauseMicros = clockRandom.nextLong(Micros.HOUR);
     switch (clockRandom.nextInt(5)) {
       case 0 -> device.setWallMillis(device.getWallMillis() + offsetMicros / Micros.MILLISECOND);
-      case 1 -> authority.setClockOffsets(offsetMicros, 0);
+      case 1 -> authority.setWallOffset(offsetMicros);
       case 2 -> {
         device.crash();
         network.runFor(pauseMicros);

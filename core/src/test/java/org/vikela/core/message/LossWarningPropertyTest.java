@@ -141,7 +141,7 @@ class LossWarningPropertyTest extends FacilityFixture {
   }
 
   private void changeDates() {
-    authority.setClockOffsets(random.nextLong(-400, 400) * Micros.DAY, 0);
+    authority.setWallOffset(random.nextLong(-400, 400) * Micros.DAY);
     for (TestDevice device : List.of(worker, member)) {
       device.setWallMillis(
           device.getWallMillis() + random.nextLong(-400, 400) * Micros.DAY / Micros.MILLISECOND);

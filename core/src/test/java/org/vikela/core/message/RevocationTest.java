@@ -262,15 +262,10 @@ class RevocationTest extends NoteFixture {
   }
 
   @Test
-  void retractionBeforeTheFirstPushOfARebootedAuthorityCeasesToApply() {
-    assertLatePushEndsRetraction(() -> authority.pushRosterAfterReboot(destination));
-  }
-
-  @Test
-  void retractionBeforeARebootedAuthoritysPushToAnotherDeviceCeasesToApply() {
+  void retractionBeforeAPushToAnotherDeviceCeasesToApply() {
     assertLatePushEndsRetraction(
         () -> {
-          authority.pushRosterAfterReboot(carrier);
+          authority.pushRoster(carrier);
           network.runSessions(carrier, destination);
         });
   }

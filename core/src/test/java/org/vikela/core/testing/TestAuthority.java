@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.vikela.core.Services;
 import org.vikela.core.file.model.CatalogChange;
 import org.vikela.core.identity.CatalogCut;
-import org.vikela.core.identity.ClockStamp;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Identity;
@@ -21,21 +20,13 @@ import org.vikela.core.wire.ByteWriter;
 
 /** Changes the roster of a {@link TestNetwork}. A change spreads from the device that is told. */
 public final class TestAuthority {
-  private static final long BOOT_ID = 1;
-
   private final TestNetwork network;
   private final ProgramAuthority authority;
   private long wallOffsetMicros;
-  private long monotonicOffsetMicros;
 
   public TestAuthority(TestNetwork network) {
     this.network = network;
-    authority =
-        network
-            .getProgram()
-            .createAuthority()
-            .setWallClock(this::getWallMillis)
-            .setBootClock(BOOT_ID, this::getMonotonicMicros);
+    authority = network.getProgram().createAuthority().setWallClock(this::getWallMillis);
   }
 
   public void revokeDevice(TestDevice device, TestDevice informed) {
@@ -115,27 +106,14 @@ public final class TestAuthority {
 
   public void pushRoster(TestDevice... informed) {
     Roster roster = authority.getRoster();
-    ClockStamp stamp = new ClockStamp(getWallMillis(), BOOT_ID, getMonotonicMicros());
     for (TestDevice device : informed) {
-      device.call(
-          services ->
-              services.membership().importEntries(roster.getLog(), Member.MAX_VERSION, stamp));
+      device.call(services -> importRoster(services, roster));
     }
   }
 
-  /** Pushes as a laptop does that has rebooted since it signed, and so measures no entry's age. */
-  public void pushRosterAfterReboot(TestDevice informed) {
-    informed.call(services -> importRoster(services, authority.getRoster()));
-  }
-
-  /** Sets by how much the laptop's date and monotonic clock are ahead of the network's time. */
-  public void setClockOffsets(long wallOffsetMicros, long monotonicOffsetMicros) {
+  /** Sets by how much the laptop's date is ahead of the network's time. */
+  public void setWallOffset(long wallOffsetMicros) {
     this.wallOffsetMicros = wallOffsetMicros;
-    this.monotonicOffsetMicros = monotonicOffsetMicros;
-  }
-
-  private long getMonotonicMicros() {
-    return network.getNowMicros() + monotonicOffsetMicros;
   }
 
   private long getWallMillis() {

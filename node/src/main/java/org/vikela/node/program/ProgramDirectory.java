@@ -265,7 +265,8 @@ public final class ProgramDirectory implements Closeable {
 
   /** Returns a signer that continues the roster. Its changes are not saved. */
   public ProgramAuthority loadAuthority() throws IOException {
-    return AuthorityClock.setClocks(new ProgramAuthority(readProgramKeys(directory), readRoster()));
+    return new ProgramAuthority(readProgramKeys(directory), readRoster())
+        .setWallClock(System::currentTimeMillis);
   }
 
   void saveRoster(byte[] roster) throws IOException {

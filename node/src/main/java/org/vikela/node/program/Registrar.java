@@ -90,7 +90,7 @@ final class Registrar implements EnrolmentProtocol.Program {
       throws IOException {
     Roster roster = program.readRoster();
     ProgramAuthority authority =
-        AuthorityClock.setClocks(new ProgramAuthority(programKeys, roster));
+        new ProgramAuthority(programKeys, roster).setWallClock(System::currentTimeMillis);
     switch (invitations.getState(invitation, roster)) {
       case OPEN -> invitation.signEntries(authority, keys);
       case EXPIRED -> throw new RefusedException(Refusal.EXPIRED);

@@ -7,12 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterLog;
-import org.vikela.node.client.ApiException;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DurableFiles;
@@ -68,18 +66,8 @@ public record RosterExchange(
         return result;
       }
     }
-    List<RosterEntry> entries;
-    try {
-      entries = deviceVersion > log.getVersion() ? downloadEntries(log.getVersion()) : List.of();
-    } catch (ApiException e) {
-      if (e.getStatus() != 404) {
-        throw e;
-      }
-      eventLog.accept(
-          "Warning: %s has version %d, and the device has %d. Upgrade the device and push again before any change"
-              .formatted(rosterFile, log.getVersion(), deviceVersion));
-      return result;
-    }
+    List<RosterEntry> entries =
+        deviceVersion > log.getVersion() ? downloadEntries(log.getVersion()) : List.of();
     if (!writable) {
       if (state == RosterCopy.State.FORKED || !copy.isContainedIn(entries, log.getVersion())) {
         logConflict(copy.getFile());
@@ -103,32 +91,12 @@ public record RosterExchange(
    */
   private void requireSuitableDevice(RosterLog log, RosterCopy.State state) throws IOException {
     JsonNode status = client.getJson("/v1/status");
-    String reason;
-    if (!status.path("roster_current").asBoolean(true)
+    if (!status.path("roster_current").asBoolean()
         && (state != RosterCopy.State.BEHIND
             || status.path("roster_version").asInt() <= log.getVersion())) {
-      reason = "this device was restored, so it is up to date only after it has met two others";
-    } else if (state == RosterCopy.State.FORKED && !canDetectFork()) {
-      reason = "this device runs a release that detects no fork, so upgrade it first";
-    } else {
-      return;
-    }
-    throw new IllegalArgumentException(
-        reason
-            + "; nothing was pushed. "
-            + new RosterCopy(programDirectory).createRefusal(state).getMessage());
-  }
-
-  /** A release without this route accepts an upload without comparing its entries. */
-  private boolean canDetectFork() throws IOException {
-    try {
-      downloadEntries(Member.MAX_VERSION);
-      return true;
-    } catch (ApiException e) {
-      if (e.getStatus() != 404) {
-        throw e;
-      }
-      return false;
+      throw new IllegalArgumentException(
+          "this device was restored, so it is up to date only after it has met two others; nothing was pushed. "
+              + new RosterCopy(programDirectory).createRefusal(state).getMessage());
     }
   }
 

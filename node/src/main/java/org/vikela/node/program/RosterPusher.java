@@ -39,8 +39,7 @@ public final class RosterPusher {
   public static JsonNode uploadRoster(
       DeviceClient client, Path rosterFile, Consumer<String> eventLog) throws IOException {
     JsonNode previous = client.getJson(STATUS_PATH);
-    JsonNode result =
-        client.uploadFile("PUT", "/v1/roster?" + AuthorityClock.formatQuery(), rosterFile);
+    JsonNode result = client.uploadFile("PUT", "/v1/roster", rosterFile);
     if (isWithdrawn(client.getJson(STATUS_PATH))) {
       if (isWithdrawn(previous)
           || result.path("version").asInt() > previous.path("roster_version").asInt() + 1) {

@@ -1,12 +1,9 @@
 package org.vikela.node.program;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -26,7 +23,6 @@ import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.testing.ExpectedToFail;
-import org.vikela.node.client.DeviceClient;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.DataDirectory;
@@ -142,40 +138,6 @@ class RosterCopyTest {
     pushRoster(restored);
 
     assertThat(readRoster().findMember(mercy.index())).isEqualTo(mercy);
-  }
-
-  @Test
-  void deviceThatDetectsNoForkSelectsNoBranch() throws IOException {
-    enrollDevice("mercy");
-    byte[] duplicate = Files.readAllBytes(rosterFile);
-    program.rollBackRoster(backup);
-    enrollDevice("zawadi");
-    byte[] expectedCopy = Files.readAllBytes(copyFile);
-    Files.write(rosterFile, duplicate);
-    // Release 0.4.0 accepts any upload, and has no route for entries.
-    HttpServer server = HttpServer.create(TestProgram.FREE_PORT, 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          exchange.getRequestBody().readAllBytes();
-          byte[] body = "{\"version\":4}".getBytes(UTF_8);
-          boolean unknown = exchange.getRequestURI().getPath().endsWith("/entries");
-          exchange.sendResponseHeaders(unknown ? 404 : 200, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    server.start();
-    try {
-      URI url = URI.create("http://localhost:" + server.getAddress().getPort());
-      RosterExchange exchange =
-          new RosterExchange(program.getDirectory(), new DeviceClient(url, "token"), events::add);
-
-      assertThatThrownBy(exchange::exchangeEntries).hasMessageContaining("detects no fork");
-    } finally {
-      server.stop(0);
-    }
-
-    assertThat(copyFile).hasBinaryContent(expectedCopy);
   }
 
   @Test

@@ -9,18 +9,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import org.vikela.core.identity.ClockStamp;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.identity.RosterLog;
 import org.vikela.core.kernel.RequestRejectedException;
-import org.vikela.core.platform.Reading;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.api.common.RosterJson;
 import org.vikela.runtime.driver.DeviceAccess;
-import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
@@ -59,7 +56,6 @@ final class RosterHandlers {
   }
 
   static Response importRoster(Request request) throws IOException {
-    ClockStamp uploadStamp = parseStamp(request.parseQuery());
     RosterLog roster = readRoster(request);
     DeviceAccess device = request.getDevice();
     try {
@@ -68,16 +64,13 @@ final class RosterHandlers {
       if (e.getReason() != RequestRejectedException.Reason.CONFLICT) {
         throw e;
       }
-      String outcome =
-          describeRevocations(device, importForkedRevocations(device, roster, uploadStamp));
+      String outcome = describeRevocations(device, importForkedRevocations(device, roster));
       throw new RequestRejectedException(e.getReason(), outcome + ", because " + e.getMessage());
     }
     boolean complete = false;
     while (!complete) {
       complete =
-          device.call(
-              services ->
-                  services.membership().importEntries(roster, PAGE_ENTRY_COUNT, uploadStamp));
+          device.call(services -> services.membership().importEntries(roster, PAGE_ENTRY_COUNT));
     }
     int version = device.query(services -> services.membership().getVersion());
     return Response.fromJson(Status.OK, Json.createObject().put("version", version));
@@ -123,14 +116,12 @@ final class RosterHandlers {
    * Returns the revoked device ids. A revocation whose version the device lacks is skipped, since
    * peers would store it as an entry of the device's branch.
    */
-  private static List<String> importForkedRevocations(
-      DeviceAccess device, RosterLog fork, ClockStamp uploadStamp) {
+  private static List<String> importForkedRevocations(DeviceAccess device, RosterLog fork) {
     List<String> deviceIds = new ArrayList<>();
     for (int version = 1; version <= fork.getVersion(); version++) {
       RosterEntry entry = fork.getEntry(version);
       if (entry.getMember().revoked()
-          && device.call(
-              services -> services.membership().importForkedRevocation(entry, uploadStamp))) {
+          && device.call(services -> services.membership().importForkedRevocation(entry))) {
         deviceIds.add(entry.getMember().enrolment().deviceId());
       }
     }
@@ -145,18 +136,6 @@ final class RosterHandlers {
       entries.add(log.getEntry((int) version + 1).getEncoded());
     }
     return entries;
-  }
-
-  private static ClockStamp parseStamp(Fields query) {
-    try {
-      return new ClockStamp(
-          query.findInteger("wall_ms", 0).orElse(0L),
-          // findInteger would round it to 53 bits.
-          query.findText("boot_id").map(Long::parseLong).orElse(Reading.UNKNOWN_BOOT_ID),
-          query.findInteger("uptime_us", 0).orElse(0L));
-    } catch (NumberFormatException e) {
-      throw HttpException.createBadRequest("boot_id must be a signed 64-bit integer");
-    }
   }
 
   private static RosterLog readRoster(Request request) throws IOException {

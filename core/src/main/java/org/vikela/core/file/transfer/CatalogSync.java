@@ -149,7 +149,7 @@ final class CatalogSync {
   /** A peer that lacked the proof would apply the suspended entries, and delete files for them. */
   private void sendCutProof(LogId log) {
     if (logs.getSuspensions().hasSuspendedEntries(log) && provedSigners.add(log.getHandset())) {
-      logs.listCutProof(log).forEach(channel.getSession()::sendWithdrawal);
+      logs.listCutProof(log).forEach(channel.getSession()::sendRosterEntry);
     }
   }
 

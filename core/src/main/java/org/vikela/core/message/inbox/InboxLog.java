@@ -56,7 +56,6 @@ public final class InboxLog {
     this.kernel = kernel;
     this.membership = membership;
     Transaction transaction = kernel.getTransaction();
-    membership.notifyRestoredRevocations();
     summaries = new InboxSummaries(transaction);
     records = new RecordTable(transaction, summaries.getLastIndex());
     payloads = new NotePayloads(transaction);

@@ -13,3 +13,6 @@ the phone lacked.
 
 **Test.** `LibraryCommandsTest.removeSelectsTheVersionThatTheDeviceHolds`.
 `LibraryApiTest.importedVersionTakesTheSpaceOfTheOneThatItReplaces` is expected to fail.
+
+**Later.** A title that fits only in place of its outdated version is hashed without being stored, and reported as `verified`. The
+client sends the file again with that id, which may then evict. Spooling it instead would need the flash that such a phone lacks.

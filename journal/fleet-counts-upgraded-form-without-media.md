@@ -14,3 +14,6 @@ These are the files that the phone requests when Collect lists its forms.
 every ended file would report a usable form as missing on all phones. Publishing the form again lists its media.
 
 **Test.** `AssignmentTest.formWithoutAContentKeyIsNotReceivedWithoutItsMediaDirectory`. The test after it is expected to fail.
+
+**Later.** An ended media file counts if the form's text has a slash and its name, which needs no parser. A name that the XML
+escapes is missed.

@@ -14,4 +14,7 @@ published again, if the title is still live under another name, its new name exp
 live version, or the publisher's catalog is unconfirmed after a restore. A phone that is upgraded before it gets the entry downloads the title again.
 
 **Test.** `Version1LogTest.upgradeKeepsATitleThatRelease040ServedUnderItsOldName`.
-`upgradeKeepsBothNamesThatRelease040Served` is expected to fail: that store is the same as after an intended renaming.
+
+**Later.** The name is now also signed if the new one has expired, and a restored publisher keeps the copy until its catalog is
+confirmed. A title that is live under its second name keeps only that one: 0.3.0 defined it as a renaming, 0.5.0 lists it so, and a
+relabelling by 0.4.0 cannot be told from one by 0.5.0. Reviving the name there would bring old drafts back. A passing test states that.

@@ -26,3 +26,6 @@ expired, B was published and withdrawn, A was withdrawn" ends in the wrong order
 
 **Test.** `PublisherLogsTest.titleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal` and the seven tests after it, of
 which `titleWithoutANameRevisionIsTheLatestAfterAWithdrawalWithoutOne` is expected to fail.
+
+**Later.** A live statement that follows another version's end in one log orders the two. Versions that still have no order pass on
+all their villages, as concurrent assignments do, and the labels that they share.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.PrivateKeys;
+import org.vikela.node.testing.CapturedRelease;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -53,6 +54,28 @@ class RosterPushTest {
     pusher.pollDevice();
 
     assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+  void firstPushAfterAnUpgradeSignsACutThatChangesNoTitle(String release) throws IOException {
+    new CapturedRelease(release).extractProgram(program.getDirectory());
+    program.deleteRosterCopy();
+    TestNode clinic = program.startNode("clinic");
+    List<String> expectedNames = clinic.client().getJson("/v1/files").findValuesAsText("name");
+    List<String> events = new ArrayList<>();
+    RosterExchange exchange =
+        new RosterExchange(program.getDirectory(), clinic.client(), events::add);
+
+    exchange.exchangeEntries();
+    exchange.exchangeEntries();
+
+    assertThat(events).singleElement().asString().contains("Signed a cut", "of editor's");
+    assertThat(clinic.client().getJson("/v1/catalog/changes?publisher=editor").path("changes"))
+        .isNotEmpty()
+        .noneMatch(change -> change.path("suspended").asBoolean());
+    assertThat(clinic.client().getJson("/v1/files").findValuesAsText("name"))
+        .containsExactlyInAnyOrderElementsOf(expectedNames);
   }
 
   @Test

@@ -480,6 +480,7 @@ paths:
       summary: Withdraw any publisher's title.
       parameters:
         - {name: name, in: query, description: "Default: all its names", schema: {type: string}}
+        - {name: if_current, in: query, description: "Answer 409 `title_replaced` if a live version has replaced it under this name", schema: {type: string}}
         - {name: reason, in: query, description: Shown to those who held it, schema: {type: string, maxLength: 500}}
       responses:
         "200": {$ref: "#/components/responses/File"}
@@ -580,6 +581,8 @@ paths:
       description: >-
         The status is 400 for a damaged file or another programme's, and 403 for a revoked exporter's.
         The intact titles stay.
+      parameters:
+        - {name: verified, in: query, description: "The SHA-256s that an import of this file reported as `verified`, separated by commas. They may evict their outdated versions.", schema: {type: string}}
       requestBody:
         required: true
         content: {application/octet-stream: {}}
@@ -599,6 +602,7 @@ paths:
                         sha256: {type: string}
                         name: {type: [string, "null"]}
                         outcome: {enum: [imported, present, incomplete, ended, no_space, unverified]}
+                        verified: {const: true, description: "With no_space: it is intact, and fits in place of its outdated version"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/drafts:
     get:
@@ -987,11 +991,6 @@ paths:
     put:
       operationId: importRoster
       summary: Import a signed roster.bin. Its new entries spread at contacts.
-      description: The uploader's clocks tell the age of the revocations that it has signed since its boot.
-      parameters:
-        - {name: wall_ms, in: query, description: Unix time, schema: {type: integer, minimum: 0}}
-        - {name: boot_id, in: query, description: The XOR of the halves of Linux's boot id, schema: {type: integer, format: int64}}
-        - {name: uptime_us, in: query, description: The time since that boot, schema: {type: integer, minimum: 0}}
       requestBody:
         required: true
         content: {application/octet-stream: {}}
@@ -1207,6 +1206,7 @@ components:
         sent_at: {type: string, format: date-time, description: "By its publisher's clock. Absent from a title's notice, and from an alert of release 0.4.0"}
         state: {enum: [active, expired, withdrawn]}
         sha256: {type: string, description: The withdrawn title of a notice; text is then its name}
+        current_sha256: {type: string, description: Another version that is live under that name}
         text: {type: string}
         reason: {type: string, description: Why it was withdrawn; may be empty}
         publisher: {type: string, description: The device that sent or withdrew it}

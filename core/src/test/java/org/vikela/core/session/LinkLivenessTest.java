@@ -2,6 +2,7 @@ package org.vikela.core.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioProfile;
+import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -113,6 +116,51 @@ class LinkLivenessTest {
       assertThat(TestApp.getStatistics(clinic).inboxCount())
           .as("contact %d", contact)
           .isGreaterThan(startCount);
+    }
+  }
+
+  /** Each end has one link, and the notes take three time slices. */
+  @ParameterizedTest
+  @CsvSource({"URGENT, false", "ROUTINE, true"})
+  void onlyUrgentNotesKeepTheLastLink(Priority priority, boolean expectedPreempted) {
+    TestNetwork network = createNetwork(2, 1, 2_000);
+    TestDevice clinic = network.getDevice(1);
+    for (int index = 0; index < 25; index++) {
+      TestApp.sendNote(network.getDevice(0), clinic, "x".repeat(3_000), priority);
+    }
+
+    network.runSessions(network.getDevice(0), clinic);
+
+    assertThat(TestApp.readTexts(clinic).size() < 25).isEqualTo(expectedPreempted);
+  }
+
+  /** Each contact is shorter than a time slice. */
+  @Test
+  void receiverThatStoredNotesDialsInEveryShortContact() {
+    TestNetwork network = createNetwork(2, 32, 12_000);
+    TestDevice worker = network.getDevice(0);
+    TestDevice clinic = network.getDevice(1);
+    for (int index = 0; index < 600; index++) {
+      TestApp.sendNote(worker, clinic, "x".repeat(3_000));
+    }
+    List<TestDevice> dialers = new ArrayList<>();
+    network.addObserver(
+        new NetworkObserver() {
+          @Override
+          public void onRadioCommand(TestDevice device, RadioCommand command) {
+            if (command instanceof RadioCommand.Connect) {
+              dialers.add(device);
+            }
+          }
+        });
+    for (int contact = 0; contact < 20; contact++) {
+      dialers.clear();
+      network.getRadio().startContact(worker, clinic);
+      network.runFor(7 * Micros.SECOND);
+      network.getRadio().endContact(worker, clinic);
+      network.runFor(5 * Micros.SECOND);
+
+      assertThat(dialers).as("contact %d", contact).contains(clinic);
     }
   }
 

@@ -43,6 +43,7 @@ final class ReceiptSender {
   private final Set<Long> sentIds = new HashSet<>();
   private final Deque<ByteWriter> deferredRecords = new ArrayDeque<>();
   private boolean deferring;
+  private long deferrableBytes;
 
   ReceiptSender(Session session, Membership membership, Relay relay) {
     this.session = session;
@@ -132,13 +133,17 @@ final class ReceiptSender {
     }
   }
 
-  /** While {@code deferring}, signed receipts wait for {@link #sendDeferred}. */
+  /**
+   * While {@code deferring}, signed receipts beyond two batches wait for {@link #sendDeferred}. The
+   * first ones do not, as a peer that lacks one sends its note's body for a second member.
+   */
   void setDeferring(boolean deferring) {
     this.deferring = deferring;
   }
 
   /** Sends a batch of the deferred receipts, and returns whether more remain. */
   boolean sendDeferred() {
+    deferrableBytes = 0;
     for (int byteCount = 0; byteCount < session.getBatchBytes() && !deferredRecords.isEmpty(); ) {
       byteCount += deferredRecords.element().size();
       session.send(Channel.MESSAGE, deferredRecords.remove());
@@ -165,7 +170,9 @@ final class ReceiptSender {
         rumor.markArrived();
       }
       ByteWriter record = RumorExchange.encodeRumors(topic, List.of(rumor));
-      if (deferring && !topic.equals(receipts)) {
+      boolean deferrable = deferring && !topic.equals(receipts);
+      deferrableBytes += deferrable ? record.size() : 0;
+      if (deferrable && deferrableBytes > 2L * session.getBatchBytes()) {
         deferredRecords.add(record);
       } else {
         session.send(Channel.MESSAGE, record);

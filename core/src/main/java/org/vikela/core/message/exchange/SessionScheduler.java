@@ -74,8 +74,11 @@ final class SessionScheduler {
     boolean batchSent = sendUrgentBatch();
     reserved = isReserved();
     if (!reserved) {
+      if (!batchSent || isTurnDue()) {
+        batchSent |= transfers.sendBatch(TrafficClass.REPLICA_BACKLOG);
+      }
       sharedUnitCount = countUrgentUnits();
-      batchSent = sendOtherBatch(batchSent);
+      batchSent = sendOtherWork(batchSent);
     }
     releaseLinkIfUnused(batchSent);
     return batchSent;
@@ -107,9 +110,9 @@ final class SessionScheduler {
     return batchSent || sendingRoster;
   }
 
-  /** After an {@code urgentSent} batch, only control records and urgent copies follow. */
-  private boolean sendOtherBatch(boolean urgentSent) {
-    boolean batchSent = urgentSent || transfers.sendBatch(TrafficClass.REPLICA_BACKLOG);
+  /** Once {@code notesSent}, only control records and a member's urgent items follow. */
+  private boolean sendOtherWork(boolean notesSent) {
+    boolean batchSent = notesSent;
     receiver.sendOwnReports();
     batchSent |= receiver.sendDeferredReceipts();
     offers.sendPage();
@@ -135,19 +138,22 @@ final class SessionScheduler {
 
   /** Returns whether an urgent note has yet to cross the session, in either direction. */
   boolean hasUrgentWork() {
-    return hasQueuedUrgentNote() || isAwaitingUrgentReply() || transfers.hasUrgentRecordInFlight();
+    return offers.hasUrgentCopy()
+        || transfers.hasUrgentBody()
+        || isAwaitingUrgentReply()
+        || transfers.hasUrgentRecordInFlight();
   }
 
   /** Returns whether only urgent notes may use the link. */
   boolean isReserved() {
-    return hasQueuedUrgentNote()
+    return transfers.hasUrgentBody()
         || sendingRoster
-        || ((isAwaitingUrgentReply() || transfers.hasUrgentBacklog())
-            && countUrgentUnits() - sharedUnitCount <= MAX_RESERVED_UNITS);
+        || (!isTurnDue()
+            && (offers.hasUrgentCopy() || transfers.hasUrgentBacklog() || isAwaitingUrgentReply()));
   }
 
-  private boolean hasQueuedUrgentNote() {
-    return offers.hasUrgentCopy() || transfers.hasUrgentBody();
+  private boolean isTurnDue() {
+    return countUrgentUnits() - sharedUnitCount > MAX_RESERVED_UNITS;
   }
 
   private boolean isAwaitingUrgentReply() {

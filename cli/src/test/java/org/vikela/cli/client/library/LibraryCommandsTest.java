@@ -10,19 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
-import org.vikela.cli.VikelaCommand;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.node.client.DeviceClient;
@@ -35,12 +29,7 @@ import org.vikela.runtime.http.Json;
 import org.vikela.runtime.lan.LanRadio;
 
 /** Runs {@code publish}, {@code fetch} and {@code library} against real nodes. */
-class LibraryCommandsTest {
-  @RegisterExtension final TestProgram program = new TestProgram();
-  @TempDir Path directory;
-
-  private final StringWriter output = new StringWriter();
-
+class LibraryCommandsTest extends LibraryCommandFixture {
   @Test
   void replacingSeveralNamesNeedsARegularFile() throws Exception {
     TestNode clinic = program.startNode("clinic");
@@ -176,21 +165,6 @@ class LibraryCommandsTest {
     }
 
     assertThat(statuses).containsExactly(0, 0, 2);
-  }
-
-  @Test
-  void importContinuesAfterUnreadableFiles() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    clinic.publishFile("a.mp4", new byte[400]);
-    Path intact = directory.resolve("intact.titles");
-    TitleFiles.exportTitles(clinic.client(), Json.createObject(), intact, 1_000);
-    Path missing = directory.resolve("missing.titles");
-    program.startNode("amina");
-
-    assertThat(runCommand("amina", "library", "--import", directory, missing, intact)).isEqualTo(2);
-
-    assertThat(output.toString())
-        .contains("Titles: 1 imported.", directory + " is a directory", missing + ": no such file");
   }
 
   @Test
@@ -475,16 +449,5 @@ class LibraryCommandsTest {
     Path file = directory.resolve(name);
     Files.createDirectories(file.getParent());
     Files.writeString(file, text);
-  }
-
-  private int runCommand(String deviceId, Object... arguments) {
-    output.getBuffer().setLength(0);
-    String address = "--data-directory=" + program.getDataDirectory(deviceId).path();
-    return VikelaCommand.createCommandLine()
-        .setOut(new PrintWriter(output, true))
-        .setErr(new PrintWriter(output, true))
-        .execute(
-            Stream.concat(Stream.of(arguments).map(String::valueOf), Stream.of(address))
-                .toArray(String[]::new));
   }
 }

@@ -54,6 +54,14 @@ class PublisherLogsTest {
     return new Kernel(platform, DeviceSettings.DEFAULT, clock, incarnation);
   }
 
+  private LocalFiles createPublisherFiles() {
+    Kernel kernel = createKernel();
+    return new LocalFiles(
+        kernel,
+        new Membership(program.getIdentity(PUBLISHER), kernel),
+        CachePolicy.Factory.DEFAULT);
+  }
+
   private Catalog createCatalog(int memberIndex) {
     Kernel kernel = createKernel();
     return new Catalog(kernel, new Membership(program.getIdentity(memberIndex), kernel));
@@ -119,12 +127,7 @@ class PublisherLogsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void onlyAWithdrawalWithoutARetractionCountMarksEarlierVersions(int retractionCount) {
-    Kernel kernel = createKernel();
-    LocalFiles files =
-        new LocalFiles(
-            kernel,
-            new Membership(program.getIdentity(PUBLISHER), kernel),
-            CachePolicy.Factory.DEFAULT);
+    LocalFiles files = createPublisherFiles();
     Catalog catalog = files.getCatalog();
     for (int version = 1; version <= 2; version++) {
       catalog.publishTitle(
@@ -321,12 +324,7 @@ class PublisherLogsTest {
 
   @Test
   void nextVersionInheritsEveryVillageOfUnorderedVersions() {
-    Kernel kernel = createKernel();
-    LocalFiles files =
-        new LocalFiles(
-            kernel,
-            new Membership(program.getIdentity(PUBLISHER), kernel),
-            CachePolicy.Factory.DEFAULT);
+    LocalFiles files = createPublisherFiles();
     Catalog catalog = files.getCatalog();
     appendWithoutNameRevision(catalog, 1, 1_002, 0);
     appendWithoutNameRevision(catalog, 2, 1_002, 0);
@@ -377,12 +375,7 @@ class PublisherLogsTest {
 
   @Test
   void withdrawalBlocksNoConcurrentChangeOfTheNextVersionsAssignment() {
-    Kernel kernel = createKernel();
-    LocalFiles files =
-        new LocalFiles(
-            kernel,
-            new Membership(program.getIdentity(PUBLISHER), kernel),
-            CachePolicy.Factory.DEFAULT);
+    LocalFiles files = createPublisherFiles();
     Catalog origin = files.getCatalog();
     FileId firstId = createDescriptor(1).id();
     FileId secondId = createDescriptor(2).id();

@@ -1,6 +1,14 @@
 package org.vikela.core.message;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
@@ -15,6 +23,7 @@ import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.TieredTable;
 import org.vikela.core.message.outbox.OutboxLog;
+import org.vikela.core.message.relay.SharedReplies;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -46,38 +55,95 @@ public final class Conversations {
   private final Membership membership;
   private final InboxLog inbox;
   private final OutboxLog outbox;
+  private final SharedReplies sharedReplies;
 
-  Conversations(Transaction transaction, Membership membership, InboxLog inbox, OutboxLog outbox) {
+  Conversations(
+      Transaction transaction,
+      Membership membership,
+      InboxLog inbox,
+      OutboxLog outbox,
+      SharedReplies sharedReplies) {
     this.transaction = transaction;
     this.membership = membership;
     this.inbox = inbox;
     this.outbox = outbox;
+    this.sharedReplies = sharedReplies;
     table =
         TieredTable.forIndex(
             transaction, MessageTables.CONVERSATION, MessageTables.PACKED_CONVERSATION);
   }
 
   /**
-   * Returns the positions in the conversation of {@code messageId}, or 0 if there is no such note.
+   * Returns the notes in the conversation of {@code messageId}, deleted ones included, or none if
+   * this device has no such note. Replies follow the first note in the order in which they were
+   * stored.
    */
-  public int countPositions(long messageId) {
+  public List<NoteRef> listNotes(long messageId) {
     Key key = findKey(messageId);
-    return key == null ? 0 : 1 + readReplyCount(key);
+    if (key == null) {
+      return List.of();
+    }
+    Key rootKey = findKey(key.rootId);
+    Set<Key> keys = new HashSet<>();
+    List<NoteRef> notes = rootKey == null ? List.of() : listJoinedNotes(rootKey, keys);
+    return keys.contains(key) ? notes : listJoinedNotes(key, new HashSet<>());
   }
 
   /**
-   * Returns a note of the conversation of {@code messageId}, or null if this device lacks it. The
-   * first note has {@code position} 0, and replies follow in the order in which they were stored.
+   * A colleague may have referred a note onward. The replies of her recipients are indexed apart,
+   * as they can arrive before the copy of her referral, and are joined here.
+   *
+   * @param keys receives the keys of the joined conversations
    */
-  public @Nullable NoteRef findNote(long messageId, int position) {
-    Key key = findKey(messageId);
-    if (key == null) {
-      return null;
-    } else if (position == 0) {
-      LocalNote root = findLocalNote(key.rootId);
-      return root != null && root.party == key.party ? preferUndeleted(root.ref) : null;
+  private List<NoteRef> listJoinedNotes(Key key, Set<Key> keys) {
+    keys.add(key);
+    List<NoteRef> notes = listReplies(key);
+    LocalNote root = findLocalNote(key.rootId);
+    if (root != null && root.party == key.party) {
+      notes.add(0, preferUndeleted(root.ref));
     }
-    return findReply(key, position);
+    for (Deque<NoteRef> pending = new ArrayDeque<>(notes); !pending.isEmpty(); ) {
+      for (int recipient : listOnwardRecipients(pending.remove())) {
+        Key joined = new Key(key.rootId, recipient);
+        if (keys.add(joined)) {
+          List<NoteRef> replies = listReplies(joined);
+          insertByArrival(notes, replies);
+          pending.addAll(replies);
+        }
+      }
+    }
+    return notes;
+  }
+
+  private List<Integer> listOnwardRecipients(NoteRef note) {
+    Long noteId = note.incoming() ? inbox.findMessageId(note.index()) : null;
+    List<Integer> recipients = new ArrayList<>();
+    if (noteId != null) {
+      sharedReplies
+          .listDestinations(noteId)
+          .forEach(destination -> recipients.addAll(membership.listRecipients(destination)));
+    }
+    return recipients;
+  }
+
+  /** Inserts each received reply before the notes that came later, and a sent one after its own. */
+  private static void insertByArrival(List<NoteRef> notes, List<NoteRef> replies) {
+    int offset = Math.min(1, notes.size());
+    for (NoteRef reply : replies) {
+      while (reply.incoming()
+          && offset < notes.size()
+          && !(notes.get(offset).incoming() && notes.get(offset).index() > reply.index())) {
+        offset++;
+      }
+      notes.add(offset++, reply);
+    }
+  }
+
+  private List<NoteRef> listReplies(Key key) {
+    return IntStream.rangeClosed(1, readReplyCount(key))
+        .mapToObj(position -> findReply(key, position))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private @Nullable NoteRef findReply(Key key, int position) {
@@ -184,7 +250,7 @@ public final class Conversations {
     if (sent != null) {
       return new LocalNote(new NoteRef(false, sent.index()), sent.destination().index());
     }
-    InboxEntry received = inbox.findEntryById(messageId);
+    InboxEntry received = inbox.findEntryOrTombstone(messageId);
     return received == null
         ? null
         : new LocalNote(new NoteRef(true, received.index()), received.sender().index());

@@ -93,7 +93,12 @@ public final class Messages {
             protocol.getHandovers());
     importer = new NoteImporter(kernel, membership, relay);
     conversations =
-        new Conversations(kernel.getTransaction(), membership, relay.inbox().getLog(), outboxLog);
+        new Conversations(
+            kernel.getTransaction(),
+            membership,
+            relay.inbox().getLog(),
+            outboxLog,
+            relay.shared().replies());
     relay
         .inbox()
         .getLog()
@@ -148,7 +153,11 @@ public final class Messages {
     OutboxEntry entry =
         relay
             .outbox()
-            .send(completed, extensionMicros, this::requireRootId, answeredMarks::isCorrespondent);
+            .send(
+                completed,
+                extensionMicros,
+                conversations::requireRootId,
+                answeredMarks::isCorrespondent);
     if (entry.index() > previousEntryCount) {
       corrections.addNote(entry.messageId(), completed.correctedIds());
     }
@@ -161,14 +170,6 @@ public final class Messages {
       relay.shared().replies().shareReply(entry, content);
     }
     return entry;
-  }
-
-  /** A colleague may delete a note while a member writes her reply to it. */
-  private long requireRootId(long answeredId) {
-    return conversations.countPositions(answeredId) == 0
-            && relay.inbox().getLog().isFacilityNoteErased(answeredId)
-        ? answeredId
-        : conversations.requireRootId(answeredId);
   }
 
   /** Returns the ids of the members' replies to the facility note with {@code messageId}. */

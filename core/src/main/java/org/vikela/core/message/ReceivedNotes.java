@@ -124,16 +124,16 @@ public final class ReceivedNotes {
   }
 
   /**
-   * Rejects a disputed retraction, so that its note is valid again, and returns the retraction's
-   * entry. It stays quarantined, and can still be accepted.
+   * Rejects a revoked handset's quarantined note, so that it retracts or corrects nothing, and
+   * returns its entry. It stays quarantined, and can still be accepted.
    */
   public InboxEntry rejectEntry(long index) {
     return log.getEditor().rejectEntry(index);
   }
 
   /**
-   * Accepts or rejects the disputed retractions of the note at {@code index}, also those that are
-   * deleted, and returns that note's entry.
+   * Accepts or rejects the disputed retractions of the note at {@code index} or, if it has none,
+   * its disputed correction. They may be deleted. Returns that note's entry.
    */
   public InboxEntry decideDispute(long index, boolean accepted) {
     return log.getEditor().decideDispute(index, accepted);

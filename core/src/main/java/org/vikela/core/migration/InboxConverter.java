@@ -181,7 +181,7 @@ final class InboxConverter {
   private void convertNote(StoredRecord stored, boolean quarantined) {
     InboxRecord record = stored.record;
     NoteEnvelope envelope = payloads.findEnvelope(record);
-    Facts facts = SenderNames.addEntry(record.facts(), membership, record.stream());
+    Facts facts = SenderNames.addEntry(record.facts(), membership, record.stream(), envelope);
     if (envelope != null) {
       record = record.withNote(record.requireNote().withReferences(envelope));
     } else if (record.isNote()) {

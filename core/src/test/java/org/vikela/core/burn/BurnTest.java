@@ -95,6 +95,19 @@ class BurnTest {
   }
 
   @Test
+  void membersAgreeOnRetractionsAndDisputes() {
+    runSeeds(
+        "burn.facility_seeds",
+        SEED_COUNT,
+        FacilityRun::runSeedWithDisputes,
+        "retraction applied",
+        "retraction disputed",
+        "retraction accepted",
+        "retraction rejected",
+        "revoked note trusted");
+  }
+
+  @Test
   void cancelledNotesAreNeverShownAndBlockNothing() {
     String[] expectedEvents = {"cancelled with a placeholder", "cancelled with no placeholder"};
     runSeeds("burn.seeds", SEED_COUNT, seed -> runSeed(seed, true), expectedEvents);
@@ -246,14 +259,15 @@ class BurnTest {
     assertThat(runSeedWithoutReboot(seed)).containsKey("carrier verified");
   }
 
-  @Test
-  void seedThatOnceLeftACopyWithoutASecondReceiptPasses() {
-    assertThat(FacilityRun.runSeed(2_442)).isNotEmpty();
+  @ParameterizedTest
+  @ValueSource(longs = {2_404, 2_442, 2_581, 71_548})
+  void seedThatOnceLeftACopyWithoutASecondReceiptPasses(long seed) {
+    assertThat(FacilityRun.runSeed(seed)).isNotEmpty();
   }
 
   /** In each seed an enrolled device gets no second receipt for a copy. */
   @ParameterizedTest
-  @ValueSource(longs = {2_334, 2_404, 2_581})
+  @ValueSource(longs = {2_334, 2_489, 2_491})
   void copyWithoutASecondReceiptEndsWithItsGracePeriod(long seed) {
     assertThat(FacilityRun.runSeed(seed)).containsKey("copy in its grace period");
   }

@@ -2,12 +2,14 @@ package org.vikela.core.burn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
@@ -109,7 +111,15 @@ final class CloneRun {
     List<String> texts = getTexts(original);
     for (TestDevice copy : destinations) {
       List<String> shown =
-          TestApp.readTexts(copy).stream().filter(text -> !text.equals(TestApp.GAP)).toList();
+          // A fence quarantines the held-back notes, which shows none of them.
+          TestApp.readInbox(copy).stream()
+              .filter(entry -> entry.kind() == InboxEntry.Kind.MESSAGE)
+              .map(
+                  entry ->
+                      new String(
+                          Objects.requireNonNull(entry.message()).content().body(),
+                          StandardCharsets.UTF_8))
+              .toList();
       assertThat(texts).filteredOn(shown::contains).isEqualTo(shown);
     }
     List<OutboxEntry> sent =

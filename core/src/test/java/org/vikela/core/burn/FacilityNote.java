@@ -31,6 +31,7 @@ final class FacilityNote {
   final Set<TestDevice> localDeleters = new HashSet<>();
 
   boolean deletedByMember;
+  boolean readByMember;
 
   /** The last note in the sender's outbox, which must come first. */
   @Nullable FacilityNote parent;

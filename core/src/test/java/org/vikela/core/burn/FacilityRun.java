@@ -1,5 +1,6 @@
 package org.vikela.core.burn;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -10,6 +11,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
@@ -52,6 +55,7 @@ final class FacilityRun {
   private final FacilityAttachmentChecker attachments;
   private final HandoverCutter cutter;
   private boolean cancelsNotes;
+  private @Nullable DisputeWorkload disputes;
   private final ManualWorkload manual;
 
   FacilityRun(long seed) {
@@ -81,9 +85,22 @@ final class FacilityRun {
   }
 
   static Map<String, Long> runSeed(long seed, boolean cancelsNotes) {
+    return runConfigured(seed, run -> run.cancelsNotes = cancelsNotes);
+  }
+
+  static Map<String, Long> runSeedWithDisputes(long seed) {
+    return runConfigured(
+        seed,
+        run -> {
+          run.disputes = new DisputeWorkload(run, seed);
+          run.network.addObserver(run.disputes);
+        });
+  }
+
+  private static Map<String, Long> runConfigured(long seed, Consumer<FacilityRun> configurer) {
     try {
       FacilityRun run = new FacilityRun(seed);
-      run.cancelsNotes = cancelsNotes;
+      configurer.accept(run);
       run.runActions();
       run.verifyProgress();
       run.verifyGracePeriodEnds();
@@ -105,6 +122,9 @@ final class FacilityRun {
         default -> faults.injectFault();
       }
       manual.runRandomCall();
+      if (disputes != null) {
+        disputes.runRandomCall(notes, (double) index / ACTION_COUNT);
+      }
       if (index % SENT_DELETION_INTERVAL == 0 && !notes.isEmpty()) {
         deleteSentNote(notes.get(index / 2 % notes.size()));
       }
@@ -160,6 +180,19 @@ final class FacilityRun {
         new NoteRequest(
                 FACILITY, body, world.pickFrom(List.of(Priority.values())), ttlMicros, "", null)
             .withAttachments(AttachmentChecker.createAttachments(notes.size()));
+    return sendRequest(sender, request);
+  }
+
+  /** A retraction is a note like any other to every checker but {@link DisputeWorkload}. */
+  FacilityNote sendRetraction(FacilityNote retracted) {
+    byte[] reason = ("reason " + notes.size()).getBytes(StandardCharsets.UTF_8);
+    NoteRequest request =
+        new NoteRequest(
+            FACILITY, reason, retracted.request.priority(), NoteWorkload.MAX_TTL_MICROS, "", null);
+    return sendRequest(retracted.sender, request.toRetraction(retracted.messageId));
+  }
+
+  private FacilityNote sendRequest(TestDevice sender, NoteRequest request) {
     FacilityNote note = new FacilityNote(notes.size(), sender, request, network.getNowMicros());
     notes.add(note);
     world.tryCall(
@@ -202,6 +235,10 @@ final class FacilityRun {
           if (deletes) {
             recordDeletion(services, services.messages().getInbox().deleteEntry(index));
           } else {
+            Long messageId = services.messages().getInbox().getEntry(index).messageId();
+            if (messageId != null) {
+              checker.getNote(messageId).readByMember = true;
+            }
             services
                 .messages()
                 .getInbox()
@@ -361,7 +398,16 @@ final class FacilityRun {
 
   private void verifyConfirmed(FacilityNote note) {
     OutboxEntry entry = TestApp.getOutboxEntry(note.sender, note.messageId);
-    if (!hasReplication(note.sender, entry, Replication.CONFIRMED)) {
+    if (listMembers().stream().filter(member -> !hasDeletedLocally(member, note)).count() < 2
+        && !hasReplication(note.sender, entry, Replication.CONFIRMED)) {
+      // Her tombstone refuses the note and is no copy, so the sender must be told of one holder.
+      world.assertTrue(
+          hasReplication(note.sender, entry, Replication.PENDING),
+          "a note with one holder is not pending",
+          note,
+          entry);
+      world.countEvent("note deleted by a readmitted member");
+    } else if (!hasReplication(note.sender, entry, Replication.CONFIRMED)) {
       world.assertTrue(
           hasReplication(note.sender, entry, Replication.PENDING)
               && checker.awaitsDeletedAttachment(note, listMembers()),
@@ -371,6 +417,11 @@ final class FacilityRun {
       world.countEvent("note awaits a deleted attachment");
     }
     verifyShown(note);
+  }
+
+  private static boolean hasDeletedLocally(TestDevice member, FacilityNote note) {
+    return note.localDeleters.contains(member)
+        && "deleted".equals(readNoteStates(member).get(note.messageId));
   }
 
   private static boolean hasReplication(
@@ -399,12 +450,24 @@ final class FacilityRun {
     Map<Long, String> states = new TreeMap<>();
     for (InboxEntry entry : TestApp.readInbox(member)) {
       if (entry.messageId() != null) {
-        states.put(
-            entry.messageId(),
-            entry.message() == null ? "deleted" : "read " + entry.marks().read());
+        states.put(entry.messageId(), describeState(entry));
       }
     }
     return states;
+  }
+
+  private static String describeState(InboxEntry entry) {
+    InboxEntry.Message message = entry.message();
+    return message == null
+        ? "deleted"
+        : "%s from %s, read %s, retracted by %s, disputed %s, rejected %s"
+            .formatted(
+                entry.kind(),
+                entry.sender().enrolment(),
+                entry.marks().read(),
+                message.retractionId(),
+                message.disputedRetractionId(),
+                message.rejectedRetractionId());
   }
 
   /** Every device meets every member three times, as the first session may end in a fence. */

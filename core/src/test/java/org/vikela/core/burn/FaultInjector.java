@@ -200,7 +200,14 @@ final class FaultInjector {
 
       world.revoked.remove(device);
       authority.replaceHandset(device);
-    } else if (world.revoked.isEmpty()) {
+    } else {
+      revokeDevice(device);
+    }
+  }
+
+  /** Tells one other device. Does nothing while another device is revoked. */
+  void revokeDevice(TestDevice device) {
+    if (world.revoked.isEmpty()) {
       world.revoked.add(device);
       world.revokedGenerations.put(device, World.getGeneration(device));
       Roster roster = authority.revokeDevice(device);

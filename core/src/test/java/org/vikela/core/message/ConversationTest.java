@@ -3,8 +3,6 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,9 +125,7 @@ class ConversationTest extends NoteFixture {
     return device.read(
         services -> {
           Conversations conversations = services.messages().getConversations();
-          return IntStream.range(0, conversations.countPositions(messageId))
-              .mapToObj(position -> conversations.findNote(messageId, position))
-              .filter(Objects::nonNull)
+          return conversations.listNotes(messageId).stream()
               .map(note -> (note.incoming() ? "in " : "out ") + note.index())
               .toList();
         });

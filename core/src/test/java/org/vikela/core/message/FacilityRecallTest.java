@@ -126,7 +126,7 @@ class FacilityRecallTest extends FacilityFixture {
       assertThat(getMessage(member, wrongId).retractionId()).isEqualTo(retractionId);
       assertThat(getMessage(member, retractionId).content().getRetractedId()).isEqualTo(wrongId);
       int positionCount =
-          member.read(services -> services.messages().getConversations().countPositions(wrongId));
+          member.read(services -> services.messages().getConversations().listNotes(wrongId).size());
       assertThat(positionCount).isEqualTo(2);
     }
   }

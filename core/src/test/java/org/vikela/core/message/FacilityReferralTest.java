@@ -67,7 +67,7 @@ class FacilityReferralTest extends FacilityFixture {
     sendReply(worker, CLINIC, replyId);
     network.runSessions(worker, dayNurse, nightNurse);
     assertThat(Stream.of(worker, dayNurse, nightNurse))
-        .map(device -> countPositions(device, referralId))
+        .map(device -> countNotes(device, referralId))
         .containsExactly(3, 3, 2);
   }
 
@@ -177,9 +177,9 @@ class FacilityReferralTest extends FacilityFixture {
         .containsExactly(expected);
   }
 
-  private static int countPositions(TestDevice device, long messageId) {
+  private static int countNotes(TestDevice device, long messageId) {
     return device.read(
-        services -> services.messages().getConversations().countPositions(messageId));
+        services -> services.messages().getConversations().listNotes(messageId).size());
   }
 
   private static long sendReply(TestDevice sender, String destination, long answeredId) {

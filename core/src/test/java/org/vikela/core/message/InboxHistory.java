@@ -41,9 +41,11 @@ final class InboxHistory extends FacilityFixture {
       int retractionSerial,
       int disputedSerial,
       int rejectedSerial,
-      int correctionSerial) {
+      int correctionSerial,
+      int disputedCorrectionSerial) {
     Status withoutCorrection() {
-      return new Status(kind, read, rejected, retractionSerial, disputedSerial, rejectedSerial, -1);
+      return new Status(
+          kind, read, rejected, retractionSerial, disputedSerial, rejectedSerial, -1, -1);
     }
   }
 
@@ -245,7 +247,7 @@ final class InboxHistory extends FacilityFixture {
       statuses.put(
           findSerial(entry.messageId()),
           message == null
-              ? new Status(entry.kind(), false, false, -1, -1, -1, -1)
+              ? new Status(entry.kind(), false, false, -1, -1, -1, -1, -1)
               : new Status(
                   entry.kind(),
                   entry.marks().read(),
@@ -253,7 +255,8 @@ final class InboxHistory extends FacilityFixture {
                   findSerial(message.retractionId()),
                   findSerial(message.disputedRetractionId()),
                   findSerial(message.rejectedRetractionId()),
-                  findSerial(message.correctionId())));
+                  findSerial(message.correctionId()),
+                  findSerial(message.disputedCorrectionId())));
     }
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentId;
+import org.vikela.core.message.api.NoteRef;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestAttachments;
@@ -24,12 +25,13 @@ class OnwardReferralTest extends FacilityFixture {
   private static final String LAB = "lab";
 
   private final TestDevice technician = secondCarrier;
+  private long referralId;
   private long replyId;
 
   @BeforeEach
   void shareReply() {
     authority.createFacility(LAB, technician);
-    long referralId = sendNote("referral");
+    referralId = sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse);
     dayNurse.setSettings(TestSettings.create(TestSettings.SPRAY_AND_WAIT, 2));
     dayNurse.boot();
@@ -75,6 +77,56 @@ class OnwardReferralTest extends FacilityFixture {
     network.runSessions(technician, nightNurse, carrier);
 
     assertThat(readPhoto(nightNurse)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answerJoinsTheConversationWhicheverArrivesFirst(boolean answerFirst) {
+    network.runSessions(dayNurse, technician);
+    NoteRequest request =
+        NoteRequest.of(CLINIC, new byte[1], Priority.URGENT).withReferences(replyId, null);
+    long answerId = technician.call(services -> services.messages().send(request)).messageId();
+    if (answerFirst) {
+      wipeDevice(nightNurse);
+    }
+
+    network.runSessions(dayNurse, technician, dayNurse, nightNurse, dayNurse, nightNurse);
+
+    for (long messageId : List.of(referralId, answerId)) {
+      assertThat(listConversation(nightNurse, messageId)).containsExactly(referralId, answerId);
+    }
+  }
+
+  @Test
+  void replyFromADeviceThatNobodyAskedStaysOutOfTheConversation() {
+    addMember(newNurse);
+    network.runSessions(dayNurse, newNurse);
+    NoteRequest request =
+        NoteRequest.of(CLINIC, new byte[1], Priority.URGENT).withReferences(referralId, null);
+    newNurse.call(services -> services.messages().send(request));
+
+    network.runSessions(newNurse, nightNurse);
+
+    assertThat(new TestInbox(nightNurse).listKinds()).hasSize(2);
+    assertThat(listConversation(nightNurse, referralId)).containsExactly(referralId);
+  }
+
+  @Test
+  void deletedReferralKeepsItsConversation() {
+    new TestInbox(dayNurse).deleteEntry(1);
+
+    List<NoteRef> notes =
+        dayNurse.read(services -> services.messages().getConversations().listNotes(referralId));
+
+    assertThat(notes).containsExactly(new NoteRef(true, 1), new NoteRef(false, 1));
+  }
+
+  private static List<Long> listConversation(TestDevice member, long messageId) {
+    return member.read(
+        services ->
+            services.messages().getConversations().listNotes(messageId).stream()
+                .map(note -> services.messages().getInbox().getEntry(note.index()).messageId())
+                .toList());
   }
 
   private void joinLab(boolean copyErased) {

@@ -97,6 +97,7 @@ class RevokedSenderTest extends FacilityFixture {
     dayNurse.boot();
 
     dayInbox.runAction(inbox -> inbox.acceptEntry(1));
+    dayInbox.runAction(inbox -> inbox.acceptEntry(1));
 
     assertThat(dayInbox.listKinds())
         .isEqualTo(listed ? List.of(QUARANTINED, MESSAGE) : List.of(MESSAGE));
@@ -190,8 +191,9 @@ class RevokedSenderTest extends FacilityFixture {
     assertThat(dayInbox.listKinds()).containsExactly(MESSAGE, QUARANTINED);
   }
 
-  @Test
-  void thiefsCorrectionReplacesNothingUntilItIsAccepted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionIsDisputedUntilAPersonDecidesEvenIfItIsDeleted(boolean accepted) {
     dayInbox.markEntries(TestInbox.READ, 1);
     NoteRequest request =
         NoteRequest.of(CLINIC, new byte[1], Priority.URGENT).withCorrectedIds(List.of(referralId));
@@ -200,10 +202,17 @@ class RevokedSenderTest extends FacilityFixture {
     assertThat(getReferral(dayNurse).correctionId()).isEqualTo(correctionId);
 
     authority.revokeDevice(worker, dayNurse);
-    assertThat(getReferral(dayNurse).correctionId()).isNull();
+    dayInbox.deleteEntry(2);
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(getReferral(nightNurse).correctionId()).isNull();
+    assertThat(getReferral(nightNurse).disputedCorrectionId()).isEqualTo(correctionId);
+    assertThat(nightInbox.getCounts().undecidedCount()).isOne();
 
-    dayInbox.runAction(inbox -> inbox.acceptEntry(2));
-    assertThat(getReferral(dayNurse).correctionId()).isEqualTo(correctionId);
+    nightInbox.runAction(inbox -> inbox.decideDispute(1, accepted));
+    network.runSessions(dayNurse, nightNurse);
+    assertThat(getReferral(dayNurse).correctionId()).isEqualTo(accepted ? correctionId : null);
+    assertThat(getReferral(dayNurse).disputedCorrectionId()).isNull();
+    assertThat(dayInbox.getCounts().undecidedCount()).isZero();
   }
 
   private long deliverRetraction() {

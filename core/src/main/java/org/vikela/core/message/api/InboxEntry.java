@@ -100,7 +100,9 @@ public record InboxEntry(
    * @param rejectedRetractionId a retraction of it that a person has rejected; null if either of
    *     those is set
    * @param correctionId the latest note by which its sender has replaced it
-   * @param rejected whether this note is a retraction that a person has rejected
+   * @param disputedCorrectionId a later correction by a revoked handset, which no person has
+   *     accepted or rejected. The note must be shown with a warning.
+   * @param rejected whether a person has rejected this note of a revoked handset
    */
   public record Message(
       long messageId,
@@ -115,6 +117,7 @@ public record InboxEntry(
       @Nullable Long disputedRetractionId,
       @Nullable Long rejectedRetractionId,
       @Nullable Long correctionId,
+      @Nullable Long disputedCorrectionId,
       boolean rejected,
       NoteContent content) {}
 }

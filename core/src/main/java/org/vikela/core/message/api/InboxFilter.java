@@ -10,6 +10,7 @@ import org.vikela.core.identity.Member;
  * or has a successor.
  *
  * @param undecided whether the note is quarantined and not rejected, or has a disputed retraction
+ *     or correction
  */
 public record InboxFilter(
     @Nullable Boolean unread,

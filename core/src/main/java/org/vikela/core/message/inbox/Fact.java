@@ -36,8 +36,8 @@ public enum Fact {
   /** A post of the note to a records system got no answer, and will not be repeated. */
   POSSIBLY_FORWARDED(13),
   /**
-   * The version is {@link Member#MAX_VERSION} plus 1, minus the version of the roster entry that
-   * names the sender, so the earliest entry wins.
+   * The roster entry that names the sender. {@link SenderNames} encodes its version so that the
+   * sender's own statement wins, and otherwise the earliest entry that a member has seen.
    */
   SENDER_ENTRY(14);
 

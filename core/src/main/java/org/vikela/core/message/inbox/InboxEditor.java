@@ -92,10 +92,13 @@ public final class InboxEditor {
   public InboxEntry acceptEntry(long index) {
     StoredRecord stored = records.requireAt(index);
     InboxRecord record = stored.record;
-    Verdict verdict = record.note() == null ? null : resolver.findOwnVerdict(record);
     if (stored.getLatest().index() != index) {
       return log.getView().createLatestEntry(stored);
-    } else if (record.erased() ? verdict == null : !needsAcceptance(record)) {
+    } else if (record.erased() ? record.findRetractedId() == null : !needsAcceptance(record)) {
+      // A note that was accepted in place has no later position by which to recognize a repeat.
+      if (record.isNote() && stored.positions.size() == 1 && resolver.getDecision(record) > 0) {
+        return log.getView().createLatestEntry(stored);
+      }
       throw createConflict("inbox entry " + index + " is not quarantined or set aside");
     }
     Facts facts = record.facts();
@@ -106,13 +109,10 @@ public final class InboxEditor {
               .withMark(Fact.FORWARDED, false)
               .withVersion(Fact.RETRIED, Facts.NO_SUBJECT, facts.getVersion(Fact.RETRIED) + 1);
     }
-    if (record.note() != null && resolver.isQuarantined(record)) {
-      facts = facts.with(Fact.RECEIVED);
-      facts = verdict == null ? facts.with(Fact.DECIDED) : facts;
-    }
-    mergeFacts(stored, facts);
-    if (verdict != null && verdict != Verdict.APPLIED) {
-      decideOwnRetraction(record, true);
+    boolean quarantined = record.note() != null && resolver.isQuarantined(record);
+    mergeFacts(stored, quarantined ? facts.with(Fact.RECEIVED) : facts);
+    if (quarantined && resolver.judgeNote(record) != Verdict.APPLIED) {
+      decideNote(record, true);
     }
     return log.getView().createLatestEntry(records.requireAt(index));
   }
@@ -130,11 +130,12 @@ public final class InboxEditor {
   /** See {@code ReceivedNotes.rejectEntry}. */
   public InboxEntry rejectEntry(long index) {
     InboxRecord record = records.requireAt(index).record;
-    Verdict verdict = record.note() == null ? null : resolver.findOwnVerdict(record);
-    if (verdict == Verdict.DISPUTED) {
-      decideOwnRetraction(record, false);
-    } else if (verdict != Verdict.REJECTED) {
-      throw createConflict("inbox entry " + index + " is no disputed retraction");
+    Verdict verdict = record.note() == null ? Verdict.APPLIED : resolver.judgeNote(record);
+    if (verdict == Verdict.APPLIED) {
+      throw createConflict(
+          "inbox entry " + index + " is no disputed retraction or note of a revoked handset");
+    } else if (verdict == Verdict.DISPUTED) {
+      decideNote(record, false);
     }
     return log.getView().getEntry(index);
   }
@@ -142,16 +143,20 @@ public final class InboxEditor {
   /** See {@code ReceivedNotes.decideDispute}. */
   public InboxEntry decideDispute(long index, boolean accepted) {
     InboxRecord record = records.requireAt(index).record;
+    int sender = record.stream().sender();
     Retraction strongest = resolver.findRetraction(record);
-    if (strongest == null || (strongest.verdict() == Verdict.APPLIED && !accepted)) {
-      throw createConflict("inbox entry " + index + " has no disputed retraction");
-    }
-    Verdict expected = accepted ? Verdict.APPLIED : Verdict.REJECTED;
-    for (Retraction retraction : resolver.listRetractions(record)) {
-      if (retraction.verdict() == strongest.verdict() && retraction.verdict() != expected) {
-        decideRetraction(
-            record.stream().sender(), record.messageId(), retraction.messageId(), accepted);
-      }
+    Long correctionId =
+        record.note() == null ? null : resolver.resolveNote(record).disputedCorrectionId();
+    if (correctionId != null && (strongest == null || strongest.verdict() != Verdict.DISPUTED)) {
+      decideNote(Objects.requireNonNull(records.findRecord(sender, correctionId)), accepted);
+    } else if (strongest == null || (strongest.verdict() == Verdict.APPLIED && !accepted)) {
+      throw createConflict("inbox entry " + index + " has no disputed retraction or correction");
+    } else if (strongest.verdict() != (accepted ? Verdict.APPLIED : Verdict.REJECTED)) {
+      resolver.listRetractions(record).stream()
+          .filter(retraction -> retraction.verdict() == strongest.verdict())
+          .forEach(
+              retraction ->
+                  decideRetraction(sender, record.messageId(), retraction.messageId(), accepted));
     }
     return log.getView().getEntry(index);
   }
@@ -334,21 +339,27 @@ public final class InboxEditor {
         : facts;
   }
 
-  private void decideOwnRetraction(InboxRecord retraction, boolean accepted) {
-    decideRetraction(
-        retraction.stream().sender(),
-        Objects.requireNonNull(retraction.findRetractedId()),
-        retraction.messageId(),
-        accepted);
+  private void decideNote(InboxRecord note, boolean accepted) {
+    int sender = note.stream().sender();
+    Long retractedId = note.findRetractedId();
+    StoredRecord stored = records.findNote(sender, note.messageId());
+    if (retractedId != null) {
+      decideRetraction(sender, retractedId, note.messageId(), accepted);
+    } else if (stored != null) {
+      long version = advanceDecision(resolver.getDecision(stored.record), accepted);
+      mergeFacts(stored, Facts.NONE.withVersion(Fact.DECIDED, Facts.NO_SUBJECT, version));
+    }
   }
 
-  /**
-   * States the decision in both records, as a member may have only one of them. A rejection has the
-   * higher version, so it outranks a concurrent acceptance.
-   */
+  /** A rejection has the higher version, so it outranks a concurrent acceptance. */
+  private static long advanceDecision(long version, boolean accepted) {
+    return version + ((version % 2 == 0) == accepted ? 1 : 2);
+  }
+
+  /** States the decision in both records, as a member may have only one of them. */
   private void decideRetraction(int sender, long retractedId, long retractionId, boolean accepted) {
-    long version = resolver.getDecision(sender, retractedId, retractionId) + 1;
-    version += (version % 2 == 1) == accepted ? 0 : 1;
+    long version =
+        advanceDecision(resolver.getDecision(sender, retractedId, retractionId), accepted);
     StoredRecord retraction = records.findNote(sender, retractionId);
     if (retraction != null) {
       mergeFacts(retraction, Facts.NONE.withVersion(Fact.DECIDED, Facts.NO_SUBJECT, version));

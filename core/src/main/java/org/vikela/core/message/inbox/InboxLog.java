@@ -193,6 +193,12 @@ public final class InboxLog {
     return stored == null ? null : view.createLatestEntry(stored);
   }
 
+  /** Returns the id of the note or tombstone at {@code index}. It reads no payload. */
+  public @Nullable Long findMessageId(long index) {
+    StoredRecord stored = records.findAt(index);
+    return stored == null || stored.record.note() == null ? null : stored.record.messageId();
+  }
+
   /** Returns the epoch in which entry {@code index} was appended, or {@link Epochs#NONE}. */
   public long findEpoch(long index) {
     StoredRecord stored = records.findAt(index);
@@ -333,7 +339,7 @@ public final class InboxLog {
     NoteMetadata note =
         envelope == null ? received.requireNote() : received.requireNote().withReferences(envelope);
     StreamId stream = received.stream();
-    Facts facts = SenderNames.addEntry(received.facts(), membership, stream);
+    Facts facts = SenderNames.addEntry(received.facts(), membership, stream, envelope);
     StoredRecord stored = appendRecord(received.withNote(note).withFacts(facts), recovered);
     long index = stored.getFirstIndex();
     if (received.erased()) {

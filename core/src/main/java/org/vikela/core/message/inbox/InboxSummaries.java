@@ -36,7 +36,7 @@ final class InboxSummaries {
 
   static final int SET_ASIDE = 1 << 7;
 
-  /** The note or a retraction of it waits for a person's decision. */
+  /** The note, or a retraction or correction of it, waits for a person's decision. */
   static final int UNDECIDED = 1 << 8;
 
   private static final int FLAG_BITS = 9;

@@ -158,6 +158,7 @@ public final class InboxView {
         status.findRetractionId(Verdict.DISPUTED),
         status.findRetractionId(Verdict.REJECTED),
         status.correctionId(),
+        status.disputedCorrectionId(),
         status.ownVerdict() == Verdict.REJECTED,
         retractsForeignNote(stored.record) ? content.toReply() : content);
   }

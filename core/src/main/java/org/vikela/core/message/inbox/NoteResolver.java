@@ -33,7 +33,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
     List<Long> listLinks(Link link, int sender, long subject);
   }
 
-  /** The effect of a retraction, in ascending order of strength. */
+  /** Whether a note counts as its sender's, in ascending order of strength. */
   enum Verdict {
     REJECTED,
     DISPUTED,
@@ -45,14 +45,14 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
   /**
    * The status of a note. See {@link InboxEntry.Message}.
    *
-   * @param ownVerdict null unless the note is a retraction
    * @param retraction the strongest retraction of the note
    */
   record Status(
       boolean quarantined,
-      @Nullable Verdict ownVerdict,
+      Verdict ownVerdict,
       @Nullable Retraction retraction,
       @Nullable Long correctionId,
+      @Nullable Long disputedCorrectionId,
       @Nullable Long repeatedId,
       List<Long> repeatIds) {
     @Nullable Long findRetractionId(Verdict verdict) {
@@ -74,15 +74,17 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
 
   Status resolveNote(InboxRecord note) {
     List<InboxRecord> group = listRequestGroup(note);
+    List<InboxRecord> corrections = listCorrections(note);
     return new Status(
         isQuarantined(note),
-        findOwnVerdict(note),
+        judgeNote(note),
         findRetraction(note),
-        listLinked(Link.CORRECTS, note, note.messageId()).stream()
-            .filter(correction -> !isQuarantined(correction))
-            .max(SEND_ORDER)
+        corrections.stream()
+            .filter(correction -> judgeNote(correction) == Verdict.APPLIED)
             .map(InboxRecord::messageId)
+            .findFirst()
             .orElse(null),
+        findDisputedId(corrections),
         findOriginalId(note, group),
         group.stream()
             .filter(other -> Objects.equals(findOriginalId(other, group), note.messageId()))
@@ -94,31 +96,32 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
     return suspectTest.test(stream);
   }
 
-  /** Reading a retraction proves nothing about it, as it hides a note without being read. */
   boolean isQuarantined(InboxRecord note) {
-    Facts facts = note.facts();
-    Verdict verdict = findOwnVerdict(note);
-    boolean trusted =
-        verdict == null
-            ? facts.isSet(Fact.HANDLED) || facts.isSet(Fact.DECIDED) || !isSuspect(note.stream())
-            : verdict == Verdict.APPLIED;
-    return !(trusted && facts.isSet(Fact.RECEIVED));
+    return judgeNote(note) != Verdict.APPLIED || !note.facts().isSet(Fact.RECEIVED);
   }
 
-  /** Returns whether {@code note}, or a retraction of it, waits for a person's decision. */
+  /** Returns whether {@code note}, or a retraction or correction of it, waits for a person. */
   boolean isUndecided(InboxRecord note) {
     Retraction retraction = findRetraction(note);
-    return (isQuarantined(note) && findOwnVerdict(note) != Verdict.REJECTED)
-        || (retraction != null && retraction.verdict == Verdict.DISPUTED);
+    return (isQuarantined(note) && judgeNote(note) != Verdict.REJECTED)
+        || (retraction != null && retraction.verdict == Verdict.DISPUTED)
+        || findDisputedId(listCorrections(note)) != null;
   }
 
-  /** Returns null unless {@code note} is a retraction. */
-  @Nullable Verdict findOwnVerdict(InboxRecord note) {
+  /** Reading a retraction proves nothing about it, as it hides a note without being read. */
+  Verdict judgeNote(InboxRecord note) {
+    long decision = getDecision(note);
+    return decision == 0 && note.findRetractedId() == null && note.facts().isSet(Fact.HANDLED)
+        ? Verdict.APPLIED
+        : judgeDecision(decision, note.stream());
+  }
+
+  /** Returns the version of the last decision about {@code note}, or 0. */
+  long getDecision(InboxRecord note) {
     Long retractedId = note.findRetractedId();
     return retractedId == null
-        ? null
-        : judgeRetraction(
-            getDecision(note.stream().sender(), retractedId, note.messageId()), note.stream());
+        ? note.facts().getVersion(Fact.DECIDED)
+        : getDecision(note.stream().sender(), retractedId, note.messageId());
   }
 
   @Nullable Retraction findRetraction(InboxRecord note) {
@@ -134,7 +137,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
     for (long id : note.facts().listSubjects(Fact.RETRACTED_BY)) {
       StreamId stream = new StreamId(sender, note.facts().getVersion(Fact.RETRACTED_BY, id), 0, 0);
       retractions.add(
-          new Retraction(id, judgeRetraction(getDecision(sender, note.messageId(), id), stream)));
+          new Retraction(id, judgeDecision(getDecision(sender, note.messageId(), id), stream)));
     }
     return retractions;
   }
@@ -160,7 +163,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
     return ids;
   }
 
-  private Verdict judgeRetraction(long decision, StreamId stream) {
+  private Verdict judgeDecision(long decision, StreamId stream) {
     if (decision == 0) {
       return isSuspect(stream) ? Verdict.DISPUTED : Verdict.APPLIED;
     }
@@ -216,8 +219,20 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
     return note.stream().destination() == selfIndex;
   }
 
-  private List<InboxRecord> listLinked(Link link, InboxRecord note, long subject) {
-    return findRecords(note, records.listLinks(link, note.stream().sender(), subject));
+  /** Returns the corrections of {@code note} that are not rejected, the latest first. */
+  private List<InboxRecord> listCorrections(InboxRecord note) {
+    List<InboxRecord> corrections =
+        findRecords(
+            note, records.listLinks(Link.CORRECTS, note.stream().sender(), note.messageId()));
+    corrections.removeIf(correction -> judgeNote(correction) == Verdict.REJECTED);
+    corrections.sort(SEND_ORDER.reversed());
+    return corrections;
+  }
+
+  private @Nullable Long findDisputedId(List<InboxRecord> corrections) {
+    return !corrections.isEmpty() && judgeNote(corrections.get(0)) == Verdict.DISPUTED
+        ? corrections.get(0).messageId()
+        : null;
   }
 
   private List<InboxRecord> findRecords(InboxRecord note, List<Long> messageIds) {

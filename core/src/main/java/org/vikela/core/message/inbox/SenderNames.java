@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.note.Correspondents;
+import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.StreamId;
 
 /** Names a stored note's sender as the roster did then, so that no later edit rewrites history. */
@@ -14,21 +15,37 @@ public final class SenderNames {
 
   private SenderNames() {}
 
-  /** Adds the present roster entry of the handset that wrote {@code stream}, if none is earlier. */
-  public static Facts addEntry(Facts facts, Membership membership, StreamId stream) {
+  /**
+   * Adds the roster entry that {@code envelope} states. For a note of an earlier release, adds the
+   * present entry of the handset that wrote {@code stream}, unless {@code facts} have an earlier
+   * one.
+   */
+  public static Facts addEntry(
+      Facts facts, Membership membership, StreamId stream, @Nullable NoteEnvelope envelope) {
+    if (envelope != null && envelope.senderVersion() != 0) {
+      return facts.withVersion(
+          Fact.SENDER_ENTRY, Facts.NO_SUBJECT, VERSION_LIMIT + envelope.senderVersion());
+    }
     Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
     return handset == null
         ? facts
         : facts.withVersion(Fact.SENDER_ENTRY, Facts.NO_SUBJECT, VERSION_LIMIT - handset.version());
   }
 
-  /** Returns the sender's present roster entry, with the name and village of {@code record}. */
-  static Member describeSender(Membership membership, InboxRecord record) {
-    Member present = Correspondents.describeMember(membership, record.stream().sender());
-    long version = VERSION_LIMIT - record.facts().getVersion(Fact.SENDER_ENTRY);
-    return version >= present.version()
+  /**
+   * Returns the present roster entry of {@code sender}, with its name at {@code version} unless
+   * that is 0.
+   */
+  public static Member describeSender(Membership membership, int sender, long version) {
+    Member present = Correspondents.describeMember(membership, sender);
+    return version == 0 || version >= present.version()
         ? present
-        : rename(present, membership.findMemberAt(present.index(), (int) version));
+        : rename(present, membership.findMemberAt(sender, (int) version));
+  }
+
+  static Member describeSender(Membership membership, InboxRecord record) {
+    long version = Math.abs(record.facts().getVersion(Fact.SENDER_ENTRY) - VERSION_LIMIT);
+    return describeSender(membership, record.stream().sender(), version);
   }
 
   /** Returns every result of {@link #describeSender} for the records of {@code sender}. */

@@ -3,6 +3,7 @@ package org.vikela.core.message.note;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.NoteContent;
@@ -24,6 +25,7 @@ import org.vikela.core.wire.MalformedDataException;
  * @param messageId the note's id in the API if it was sealed again, and otherwise null
  * @param requestDigest identifies a request with an idempotency key, which a restored sender
  *     forgets
+ * @param senderVersion the version of its sender's roster entry then, or 0 if that is not stated
  * @param fragment set, with no {@code content}, if the sealed note is a part of an attachment
  */
 public record NoteEnvelope(
@@ -31,6 +33,7 @@ public record NoteEnvelope(
     long sentWallMillis,
     @Nullable Long messageId,
     @Nullable Long requestDigest,
+    int senderVersion,
     @Nullable Fragment fragment) {
   public static final long UNKNOWN_TIME = 0;
 
@@ -55,6 +58,7 @@ public record NoteEnvelope(
   private static final int AUTHOR_TAG = 13;
   private static final int RETRACTION_TAG = 14;
   private static final int CORRECTED_ID_TAG = 15;
+  private static final int SENDER_VERSION_TAG = 16;
 
   /** The end of the year 9999. */
   private static final long MAX_SENT_SECONDS = 253_402_300_799L;
@@ -64,11 +68,20 @@ public record NoteEnvelope(
       long sentWallMillis,
       @Nullable Long messageId,
       @Nullable Long requestDigest) {
-    this(content, sentWallMillis, messageId, requestDigest, null);
+    this(content, sentWallMillis, messageId, requestDigest, 0);
+  }
+
+  public NoteEnvelope(
+      @Nullable NoteContent content,
+      long sentWallMillis,
+      @Nullable Long messageId,
+      @Nullable Long requestDigest,
+      int senderVersion) {
+    this(content, sentWallMillis, messageId, requestDigest, senderVersion, null);
   }
 
   public static NoteEnvelope ofFragment(Fragment fragment) {
-    return new NoteEnvelope(null, UNKNOWN_TIME, null, null, fragment);
+    return new NoteEnvelope(null, UNKNOWN_TIME, null, null, 0, fragment);
   }
 
   public static NoteEnvelope decode(ByteReader reader) {
@@ -87,6 +100,7 @@ public record NoteEnvelope(
             Math.min(MAX_SENT_SECONDS, fields.getVarint(SENT_SECONDS_TAG, UNKNOWN_TIME))),
         fields.findLong(MESSAGE_ID_TAG),
         fields.findLong(REQUEST_DIGEST_TAG),
+        (int) Math.min(Member.MAX_VERSION, fields.getVarint(SENDER_VERSION_TAG, 0)),
         fields.hasField(FRAGMENT_TAG) ? Fragment.decode(fields.getFields(FRAGMENT_TAG)) : null);
   }
 
@@ -97,6 +111,7 @@ public record NoteEnvelope(
     }
     fields.writeOptionalLong(MESSAGE_ID_TAG, messageId);
     fields.writeOptionalLong(REQUEST_DIGEST_TAG, requestDigest);
+    fields.writeNonZero(SENDER_VERSION_TAG, senderVersion);
     if (fragment != null) {
       fields.writeFields(FRAGMENT_TAG, fragment.encode());
     }

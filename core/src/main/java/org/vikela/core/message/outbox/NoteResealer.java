@@ -283,7 +283,8 @@ final class NoteResealer {
             content,
             note.submission().savedWallMillis(),
             note.getMessageId(),
-            first == null ? null : first.requestDigest())
+            first == null ? null : first.requestDigest(),
+            first == null ? 0 : first.senderVersion())
         .encode();
   }
 }

@@ -290,7 +290,8 @@ public final class Outbox {
                 completed.createContent(rootId),
                 clock.getReading().wallMillis(),
                 null,
-                chooseRequestDigest(request, completed.inReplyTo(), destination))
+                chooseRequestDigest(request, completed.inReplyTo(), destination),
+                membership.getSelf().version())
             .encode();
     SealedNote sealed =
         cipher.seal(

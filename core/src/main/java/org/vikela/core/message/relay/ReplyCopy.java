@@ -15,6 +15,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.inbox.SenderNames;
 import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.wire.ByteWriter;
@@ -92,7 +93,13 @@ record ReplyCopy(
             .writeBoolean(URGENT_TAG, reply.priority() == Priority.URGENT)
             .writeBytes(
                 ENVELOPE_TAG,
-                new NoteEnvelope(content, reply.savedWallMillis(), null, null).encode())
+                new NoteEnvelope(
+                        content,
+                        reply.savedWallMillis(),
+                        null,
+                        null,
+                        membership.getSelf().version())
+                    .encode())
             .toByteArray();
     long noteId = Objects.requireNonNull(note.messageId());
     return new ReplyCopy(
@@ -209,6 +216,10 @@ record ReplyCopy(
     return membership.findHandset(sender, new FieldReader(body).getVarint(INCARNATION_TAG));
   }
 
+  int readDestination() {
+    return new FieldReader(body).getBounded(DESTINATION_TAG, Member.MAX_VERSION);
+  }
+
   boolean isSignedBy(PublicKeys keys) {
     return keys.verify(SIGNATURE_PURPOSE, computeDigest(messageId, noteId, body), signature);
   }
@@ -221,10 +232,9 @@ record ReplyCopy(
     }
     return new MemberReply(
         messageId,
-        Correspondents.describeMember(membership, sender),
+        SenderNames.describeSender(membership, sender, envelope.senderVersion()),
         membership.getStanding(sender, fields.getVarint(INCARNATION_TAG)),
-        Correspondents.describeMember(
-            membership, fields.getBounded(DESTINATION_TAG, Member.MAX_VERSION)),
+        Correspondents.describeMember(membership, readDestination()),
         fields.getBoolean(URGENT_TAG) ? Priority.URGENT : Priority.ROUTINE,
         envelope.sentWallMillis(),
         state,

@@ -123,6 +123,15 @@ public final class SharedReplies implements SharedItems {
     return rows.listReplyIds(noteId);
   }
 
+  /** Returns the destinations of the undeleted replies to the note with {@code noteId}. */
+  public List<Integer> listDestinations(long noteId) {
+    return rows.listReplyIds(noteId).stream()
+        .map(rows::findReply)
+        .filter(reply -> reply != null && reply.hasBody())
+        .map(ReplyCopy::readDestination)
+        .collect(Collectors.toList());
+  }
+
   /** Returns a reply, unless it is deleted or in this device's outbox. */
   public @Nullable MemberReply findReply(long messageId) {
     ReplyCopy reply = rows.findReply(messageId);

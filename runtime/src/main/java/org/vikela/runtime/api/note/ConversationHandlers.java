@@ -19,20 +19,20 @@ final class ConversationHandlers {
 
   static Response getConversation(Request request) throws IOException {
     long messageId = MessageHandlers.parseMessageId(request);
-    int positionCount =
+    List<NoteRef> notes =
         request
             .getDevice()
-            .query(services -> services.messages().getConversations().countPositions(messageId));
-    if (positionCount == 0) {
+            .query(services -> services.messages().getConversations().listNotes(messageId));
+    if (notes.isEmpty()) {
       throw new HttpException(Status.NOT_FOUND, "this device has no note with that message_id");
     }
     request.exchange().heap().reserveBytes(LogListing.MAX_BATCH_BYTES);
-    return Response.streamJsonObject(json -> writeBody(json, request, messageId, positionCount));
+    return Response.streamJsonObject(json -> writeBody(json, request, notes));
   }
 
-  private static void writeBody(
-      JsonGenerator json, Request request, long messageId, int positionCount) throws IOException {
-    List<ConversationOrder.RowEncoder> encoders = listEncoders(request, messageId, positionCount);
+  private static void writeBody(JsonGenerator json, Request request, List<NoteRef> notes)
+      throws IOException {
+    List<ConversationOrder.RowEncoder> encoders = listEncoders(request, notes);
     json.writeArrayFieldStart("entries");
     for (long position = 0; position < encoders.size(); ) {
       long start = position;
@@ -64,9 +64,9 @@ final class ConversationHandlers {
    * Returns an encoder for each note and each other member's reply, in the order of the response.
    */
   private static List<ConversationOrder.RowEncoder> listEncoders(
-      Request request, long messageId, int positionCount) {
+      Request request, List<NoteRef> notes) {
     ConversationOrder order = new ConversationOrder(request);
-    for (long position = 0; position < positionCount; ) {
+    for (long position = 0; position < notes.size(); ) {
       long start = position;
       RowBatch<ConversationOrder.Note> batch =
           request
@@ -75,17 +75,13 @@ final class ConversationHandlers {
                   services ->
                       RowBatch.readRows(
                           start,
-                          positionCount,
+                          notes.size(),
                           Long.MAX_VALUE,
                           index ->
                               ConversationOrder.readNote(
                                   services.messages(),
                                   messages ->
-                                      Optional.ofNullable(
-                                              messages
-                                                  .getConversations()
-                                                  .findNote(messageId, (int) index))
-                                          .flatMap(note -> encodeNote(note, messages, request))),
+                                      encodeNote(notes.get((int) index), messages, request)),
                           ConversationOrder.Note::json));
       batch.rows().forEach(order::addNote);
       position = batch.nextPosition();

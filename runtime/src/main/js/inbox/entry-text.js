@@ -20,9 +20,10 @@ export function listEntryBadges(entry) {
   return [
     describeRetraction(entry),
     entry.priority === 'urgent' && ['danger', translate('note.urgent')],
-    entry.kind === 'quarantined' && ['danger', translate('entry.quarantined')],
+    entry.corrected_by && ['warning', translate('entry.replaced')],
+    entry.kind === 'quarantined' && !entry.rejected && ['danger', translate('entry.quarantined')],
     entry.set_aside && ['warning', translate('entry.setAside')],
-    entry.late && ['warning', translate('entry.late')],
+    (entry.late || entry.possibly_late) && ['warning', translate(entry.late ? 'entry.late' : 'entry.possiblyLate')],
     entry.repeat_of && ['warning', translate('entry.repeat')],
     entry.recovered && !entry.read && ['warning', translate('entry.recovered')],
     entry.answered && ['success', translate('entry.answered')],
@@ -34,7 +35,9 @@ export const describeSetAside = (entry) => entry.set_aside && translate('entry.s
 export function listEntryWarnings(entry) {
   return [
     describeSetAside(entry),
-    entry.late && translate('entry.lateWarning'),
+    entry.possibly_forwarded && !entry.forwarded && translate('entry.possiblyForwarded'),
+    (entry.late || entry.possibly_late) && translate(entry.late ? 'entry.lateWarning' : 'entry.possiblyLateWarning'),
+    entry.corrects && !entry.form?.is_correction && translate('entry.correctionWarning'),
     entry.repeated_as && translate('entry.originalWarning'),
     entry.repeat_of && translate('entry.repeatWarning'),
     entry.recovered && translate(entry.out_of_order ? 'entry.outOfOrderWarning' : 'entry.recoveredWarning'),

@@ -7,6 +7,7 @@ const FILTERS = {
   unread: { unread: true },
   urgent: { priority: 'urgent' },
   unanswered: { answered: false },
+  undecided: { undecided: true },
   setAside: { set_aside: true },
 };
 
@@ -28,7 +29,7 @@ export class InboxFilters {
       [name, createToggle(`button#filter-${name}`, translate(`inbox.filter.${name}`, { count: 0 }), onChange)]));
     this.element = createElement('div.stack', this.searchInput, createGroup(...this.buttons.values()));
     setAttributes(this.element, { role: 'search' });
-    this.showSetAsideCount(0);
+    this.showCounts({ undecided: 0, setAside: 0 });
     this.onChange = onChange;
     latestFilters = this;
   }
@@ -39,11 +40,14 @@ export class InboxFilters {
     this.onChange();
   }
 
-  showSetAsideCount(count) {
-    Object.assign(this.buttons.get('setAside'), {
-      hidden: count === 0 && !isPressed(this.buttons.get('setAside')),
-      textContent: translate('inbox.filter.setAside', { count }),
-    });
+  /** Shows the buttons of `countsByName` only while they have a match or are pressed. */
+  showCounts(countsByName) {
+    for (const [name, count] of Object.entries(countsByName)) {
+      Object.assign(this.buttons.get(name), {
+        hidden: count === 0 && !isPressed(this.buttons.get(name)),
+        textContent: translate(`inbox.filter.${name}`, { count }),
+      });
+    }
   }
 
   /** Returns the search's parameters, or null if nothing is filtered. */

@@ -90,7 +90,7 @@ export function createInboxScreen() {
     const urgentCount = filtered ? urgentEntries.length : page.unread_urgent_count;
 
     showText(unreadTotal, page.unread_count > 0 && translate('inbox.unreadCount', { count: page.unread_count }));
-    filters.showSetAsideCount(page.set_aside_count);
+    filters.showCounts({ undecided: page.undecided_count, setAside: page.set_aside_count });
     urgentSection.hidden = urgentEntries.length === 0;
     showText(urgentHeading, translate('banner.urgent', { count: urgentCount }));
     urgentList.renderItems(selectRows(urgentEntries), '', urgentCount);

@@ -3,11 +3,13 @@ import { createDeleteButton } from '../note/deletion.js';
 import { getChangePath, isDeleted } from '../note/note-data.js';
 import { createBadges, createPerson } from '../note/note-row.js';
 import { createRetractionNotices } from '../note/retraction.js';
-import { callApi } from '../platform/api.js';
+import { callApi, callIfPresent } from '../platform/api.js';
 import { formatDuration, formatTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice } from '../ui/controls.js';
+import { createElement } from '../ui/dom.js';
+import { createBulkButton, createDisputeButtons } from './decisions.js';
 import { describeAbsence, describeSetAside, listEntryBadges, listEntryWarnings } from './entry-text.js';
 import { setMarks } from './search.js';
 
@@ -23,7 +25,7 @@ function describeArrival(entry) {
     entry.forwarded && translate('entry.forwarded'));
 }
 
-/** Accepting a quarantined or set-aside entry appends it to the inbox again. */
+/** Accepting a quarantined or set-aside entry may append it to the inbox again. */
 function createAcceptButton(entry, label) {
   if (entry.accepted_as) {
     return createLink('a.accepted', `#inbox/${entry.accepted_as}`, translate('entry.accepted'));
@@ -58,10 +60,27 @@ function createAbsenceBody(entry, absence) {
   ];
 }
 
+/** Puts the content of a corrected note behind a link to its correction. */
+function createReplacedContent(entry) {
+  const openCorrection = async () => {
+    const correction = await callIfPresent(`inbox/messages/${entry.corrected_by}`);
+    if (!correction) {
+      throw new Error(translate('entry.correctionDeleted'));
+    }
+    location.hash = `inbox/${correction.index}`;
+  };
+  return [
+    createNotice('danger', translate('entry.replacedWarning')),
+    createActionButton('button.primary.open-correction', translate('entry.openCorrection'), openCorrection),
+    createElement('details.replaced', createElement('summary', translate('entry.showReplaced')), ...createContent(entry)),
+  ];
+}
+
 /** Returns the parts of a received note's card. */
 export function createReceivedParts(entry) {
   const absence = describeAbsence(entry);
-  const quarantined = entry.kind === 'quarantined';
+  // A disputed retraction is decided on the card of its note.
+  const quarantined = entry.kind === 'quarantined' && !entry.retracts;
   return {
     header: [
       createPerson('h3', entry.sender_name, entry.sender_village),
@@ -74,9 +93,11 @@ export function createReceivedParts(entry) {
         quarantined && !entry.accepted_as && createNotice('danger', translate('entry.quarantineWarning')),
         ...createRetractionNotices(entry),
         ...listEntryWarnings(entry).map((warning) => createNotice('warning', warning)),
-        ...createContent(entry),
-        (quarantined || entry.set_aside)
+        ...(entry.corrected_by ? createReplacedContent(entry) : createContent(entry)),
+        ...(entry.disputed_by ? createDisputeButtons(entry) : []),
+        (quarantined || (entry.set_aside && entry.kind === 'message'))
           && createAcceptButton(entry, translate(quarantined ? 'entry.accept' : 'entry.forwardAgain')),
+        quarantined && !entry.accepted_as && createBulkButton(entry, 'acceptNotes'),
       ],
     actions: !isDeleted(entry) && createActions(entry, !absence),
   };

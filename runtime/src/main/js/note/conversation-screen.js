@@ -74,7 +74,7 @@ function createCard(note) {
  */
 function selectFollowUp(answerable, current, initialNames) {
   const candidates = answerable.slice(answerable.indexOf(current)).filter((note) =>
-    note.kind === 'message' && !note.answered && !note.retracts && !note.retracted_by
+    note.kind === 'message' && !note.answered && !note.retracts && !note.retracted_by && !note.corrected_by
     && (note.priority === 'urgent' || current.priority !== 'urgent')
     && (note === current || (current.answered && note.priority === 'urgent') || !initialNames.includes(getReplyDraftName(note))));
   return candidates.filter((note) => note.priority === 'urgent').pop() ?? candidates.pop() ?? current;

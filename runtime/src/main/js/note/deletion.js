@@ -21,9 +21,7 @@ export function createDeleteButton(note, explanation) {
   const fullExplanation = count > 0 ? `${explanation} ${translate('delete.replies', { count })}` : explanation;
   return createActionButton('button.plain.delete', translate('delete.action'), async () => {
     if (await askConfirmation(translate('delete.question'), fullExplanation, translate('delete.action'))) {
-      // The id proves that the user saw the note, and not the gap that stood for it before a repair.
-      const precondition = note.direction === 'in' ? `&message_id=${note.message_id}` : '';
-      await callApi(getChangePath(note) + precondition, { method: 'DELETE' });
+      await callApi(getChangePath(note), { method: 'DELETE' });
       await discardDraft(resolveDraftName(getReplyDraftName(note)));
       await dismissErasedReply(note.message_id);
       const erased = await Promise.all(note.ownReplyIds.map(deleteReply));

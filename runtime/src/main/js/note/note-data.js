@@ -1,5 +1,5 @@
 // A note is an inbox or outbox entry of the API, with `direction` 'in' or 'out'.
-import { callIfPresent } from '../platform/api.js';
+import { callIfPresent, encodeQuery } from '../platform/api.js';
 import { decodeText } from '../platform/bytes.js';
 import { joinParts } from '../text/format.js';
 import { CATALOG } from '../text/language.js';
@@ -20,9 +20,12 @@ export const isDeleted = (note) => note.kind === 'deleted' || note.deleted === t
 
 export const getApiPath = (note) => (note.direction === 'in' ? `inbox/${note.index}` : `messages/${note.message_id}`);
 
-/** Returns the path of a call that changes `note`. It fails if a restore has given the index to another note. */
-export const getChangePath = (note, suffix = '') =>
-  getApiPath(note) + suffix + (note.direction === 'in' ? `?device_epoch=${note.device_epoch}` : '');
+/**
+ * Returns the path of a call that changes `note`. It fails if a restore has given the index to another note. The id
+ * proves that the user saw the note, and not the gap that stood for it before a repair.
+ */
+export const getChangePath = (note, suffix = '') => getApiPath(note) + suffix
+  + (note.direction === 'in' ? `?${encodeQuery({ device_epoch: note.device_epoch, message_id: note.message_id })}` : '');
 
 export const getFragment = (note) => (note.direction === 'in' ? `#inbox/${note.index}` : `#outbox/${note.message_id}`);
 
@@ -36,6 +39,9 @@ export async function loadForm(note) {
 
 /** Returns the start of a note's text, or of its `form`'s answers, on one line. */
 export function summarizeNote(note, form) {
+  if (note.direction === 'in' && note.corrected_by) {
+    return translate('entry.replacedSummary');
+  }
   const text = form
     ? joinParts(form.is_correction && translate('form.corrected'), form.form_title, form.instance_name,
       ...form.answers.filter((answer) => !answer.attachment && !answer.metadata).map((answer) => answer.value))
@@ -46,7 +52,7 @@ export function summarizeNote(note, form) {
 
 /** Resolves with a note's summary. That of a submission is cached once its form's labels are known. */
 export async function loadSummary(note) {
-  const key = [note.direction, note.index, note.message_id].join();
+  const key = [note.direction, note.index, note.message_id, note.corrected_by].join();
   if (isDeleted(note)) {
     summaries.delete(key);
   } else if (summaries.has(key)) {

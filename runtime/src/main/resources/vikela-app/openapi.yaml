@@ -268,6 +268,7 @@ paths:
         - {name: priority, in: query, schema: {enum: [urgent, routine]}}
         - {name: answered, in: query, schema: {type: boolean}}
         - {name: forwarded, in: query, schema: {type: boolean}}
+        - {name: undecided, in: query, description: "Quarantined and not rejected, or with a disputed retraction", schema: {type: boolean}}
         - {name: set_aside, in: query, schema: {type: boolean}}
         - {name: sender, in: query, description: A device id, schema: {type: string}}
         - {name: village, in: query, description: The sender's, schema: {type: string}}
@@ -288,6 +289,7 @@ paths:
                   unread_count: {type: integer}
                   unread_urgent_count: {type: integer}
                   set_aside_count: {type: integer}
+                  undecided_count: {type: integer}
                   archive_path: {type: string, description: "The path of the archive, with a key in place of the token"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/inbox/{index}:
@@ -307,6 +309,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
+        - {name: message_id, in: query, description: "Fails with 404 unless the entry has it", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -318,6 +321,7 @@ paths:
                 read: {type: boolean}
                 answered: {type: boolean}
                 forwarded: {type: boolean}
+                possibly_forwarded: {const: true}
                 set_aside:
                   description: Why a records system refused the entry; null or false removes the mark
                   type: [object, boolean, "null"]
@@ -379,15 +383,99 @@ paths:
   /v1/inbox/{index}/accept:
     post:
       operationId: acceptInboxEntry
-      summary: Append a quarantined or set-aside entry again, so that forwarders get it. A repeated call appends nothing.
+      summary: Accept a quarantined entry or retry a set-aside one, so that forwarders get it. It is appended again, unless no client has listed it as quarantined. A repeated call appends nothing.
       parameters:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
         - {name: retry, in: query, description: Refuse a quarantined entry with 409, schema: {type: boolean}}
       responses:
         "200":
-          description: The new entry
+          description: The note's latest entry
           content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/accept-retraction:
+    post:
+      operationId: acceptRetraction
+      summary: Apply a disputed retraction. The index is that of the retracted note or of the retraction.
+      parameters:
+        - $ref: "#/components/parameters/Index"
+        - $ref: "#/components/parameters/DeviceEpoch"
+      responses:
+        "200":
+          description: The entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/reject-retraction:
+    post:
+      operationId: rejectRetraction
+      summary: Reject a disputed retraction, so that its note is valid. The index is that of either.
+      parameters:
+        - $ref: "#/components/parameters/Index"
+        - $ref: "#/components/parameters/DeviceEpoch"
+      responses:
+        "200":
+          description: The entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/accept-notes:
+    post:
+      operationId: acceptNotes
+      summary: Accept a sender's quarantined notes, oldest first, but no retraction.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SenderSelection"}}}
+      responses:
+        "200":
+          description: The number of notes that were decided
+          content: {application/json: {schema: {type: object, properties: {count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/reject-retractions:
+    post:
+      operationId: rejectRetractions
+      summary: Reject a sender's disputed retractions.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SenderSelection"}}}
+      responses:
+        "200":
+          description: The number of notes that were decided
+          content: {application/json: {schema: {type: object, properties: {count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/messages/{message_id}:
+    get:
+      operationId: getInboxEntryById
+      summary: Get the latest entry of a received note that is not deleted.
+      parameters:
+        - $ref: "#/components/parameters/MessageId"
+      responses:
+        "200":
+          description: The entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: List the present state of the notes and gaps that are new or changed. wait_s waits for a change.
+      parameters:
+        - {name: cursor, in: query, description: "From the previous page. Without it, every note and gap is listed first", schema: {type: string}}
+        - {name: limit, in: query, description: A page has at most this many entries, schema: {type: integer, minimum: 1, default: 256}}
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200":
+          description: A page, which may be empty although has_more is true
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursor, restarted, has_more, entries]
+                properties:
+                  program_id: {type: string}
+                  device_id: {type: string}
+                  last_index: {type: integer, description: Of the inbox}
+                  cursor: {type: string, description: Opaque}
+                  restarted: {type: boolean, description: "A wipe, restore or damage has removed the given cursor, so every note and gap is listed again"}
+                  has_more: {type: boolean}
+                  entries: {type: array, items: {$ref: "#/components/schemas/InboxEntry"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/files:
     post:
@@ -1275,7 +1363,7 @@ components:
       required: [direction, message_id, sender, destination, state, body_base64]
       properties:
         direction: {enum: [member]}
-        sender_status: {enum: [enrolled, replaced, revoked, unverified], description: Of the handset that wrote the reply}
+        sender_status: {enum: [enrolled, replaced, retired, revoked, unverified], description: Of the handset that wrote the reply}
         message_id: {type: string}
         sender: {type: string}
         sender_name: {type: string}
@@ -1308,6 +1396,13 @@ components:
         added: {type: boolean, description: "In an inbox entry, true for a file that a later request of an ODK submission added"}
         transferred_bytes: {type: integer, description: What the destination is known to have}
         content_path: {type: string, description: Reads the content with no Authorization header. Present if this device has all of it}
+    SenderSelection:
+      type: object
+      required: [sender]
+      additionalProperties: false
+      properties:
+        sender: {type: string, description: A device id}
+        last_index: {type: integer, minimum: 0, description: "Leaves out later entries, which the user has not seen"}
     InboxEntry:
       type: object
       required: [index, kind, sender, incarnation, sequence, message_id, body_base64]
@@ -1323,8 +1418,10 @@ components:
         read: {type: boolean}
         answered: {type: boolean}
         forwarded: {type: boolean}
+        forwarded_here: {const: true, description: "A forwarder on this device has set forwarded, for which the other members' retention waits"}
+        possibly_forwarded: {const: true, description: "A post of the note got no answer, and the note was then withheld"}
         set_aside: {type: object, description: A records system refused the entry, required: [reason], properties: {reason: {type: string}}}
-        sender_status: {enum: [enrolled, replaced, revoked, unverified], description: Of the handset that wrote the note}
+        sender_status: {enum: [enrolled, replaced, retired, revoked, unverified], description: Of the handset that wrote the note}
         incarnation: {type: integer, description: The sender's}
         epoch: {type: integer, description: The sender's; a sequence is unique within it. 0 in an elsewhere entry whose epoch is unknown}
         sequence: {type: integer}
@@ -1348,7 +1445,7 @@ components:
         accepted_from: {type: integer, description: "The quarantined, set-aside or damaged entry that this one repeats"}
         reply_to: {type: string, description: "The facility that the answered note was sent to. Send an answer there, not to the sender."}
         reply_to_name: {type: string}
-        repeated_as: {type: array, items: {type: integer}, description: "The indexes of this facility note's repeats that arrived before it, or while a restore had it quarantined, and so have no repeat_of. An earlier note to a member counts as a repeat, unless one of the two is retracted"}
+        repeated_as: {type: array, items: {type: integer}, description: "The indexes of this note's repeats that precede it, and so may have been listed without repeat_of"}
         repeat_of: {type: string, description: "The message_id of an earlier note that its sender has sent again, with resend_of or after a restore. Only notes with an Idempotency-Key are recognized"}
         quarantined_body_base64: {type: string, description: "The body of a quarantined note, whose body_base64 is null"}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
@@ -1356,6 +1453,10 @@ components:
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
         corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         retracted_by: {type: string, description: The message_id of the retraction of this note}
+        disputed_by: {type: string, description: "The message_id of a revoked handset's retraction of this note, which no person has accepted or rejected. Show a warning, and do not forward the note"}
+        rejected_retraction: {type: string, description: The message_id of a retraction of this note that a person has rejected}
+        rejected: {const: true, description: This note is a retraction that a person has rejected}
+        corrected_by: {type: string, description: The message_id of the latest note that replaces this one}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
         direction: {enum: [in], description: In a conversation only}

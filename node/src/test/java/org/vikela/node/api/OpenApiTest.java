@@ -98,6 +98,9 @@ class OpenApiTest {
             "/v1/inbox/1/answers",
             "/v1/conversations/{message_id}",
             "/v1/conversations/" + clinic.sendNote("juma", "hello"),
+            "/v1/inbox/messages/{message_id}",
+            "/v1/inbox/messages/"
+                + clinic.client().getJson("/v1/inbox/1").path("message_id").asText(),
             "/v1/inbox/{index}",
             "/v1/inbox/1",
             "/v1/files/{sha256}",

@@ -145,6 +145,26 @@ class NoticeFeedTest {
     assertThat(collectNotices(amina)).isEmpty();
   }
 
+  @Test
+  void referralWithADisputedRetractionRingsOnceIfItIsUnanswered() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    for (String messageId : List.of(deliverUrgentNote(amina), deliverUrgentNote(amina))) {
+      amina.client().postAction("/v1/messages/" + messageId + "/retract");
+    }
+    clinic.waitForValue("/v1/status", "/queues/inbox_count", "4");
+    clinic.callApi("PATCH", "/v1/inbox/1", "{\"read\":true,\"answered\":true}".getBytes(UTF_8));
+    clinic.callApi("PATCH", "/v1/inbox/2", "{\"read\":true}".getBytes(UTF_8));
+    assertThat(collectNotices(clinic)).map(Notice::kind).containsOnly(Notice.Kind.RETRACTION);
+
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+
+    assertThat(collectNotices(clinic)).containsExactly(createUrgentNotice(2));
+    assertThat(collectNotices(clinic)).isEmpty();
+    generation++;
+    assertThat(collectNotices(clinic)).containsExactly(createUrgentNotice(2));
+  }
+
   /** Uses a new feed, as a restarted process does. */
   private List<Notice> collectNotices(TestNode node) {
     List<Notice> notices = new ArrayList<>();

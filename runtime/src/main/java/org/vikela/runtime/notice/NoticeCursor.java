@@ -12,12 +12,15 @@ import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.store.DurableFiles;
 
-/** The last inbox entry that was examined, and the overdue notes that were announced. */
+/**
+ * The last inbox entry that was examined, and the overdue notes and disputed retractions that were
+ * announced.
+ */
 final class NoticeCursor {
   private static final Logger LOG = LoggerFactory.getLogger(NoticeCursor.class);
 
   private final Path file;
-  private final Set<Long> overdueIds = new TreeSet<>();
+  private final Set<Long> announcedIds = new TreeSet<>();
   private final long generation;
   private boolean generationStarted;
   private long inboxIndex;
@@ -35,7 +38,7 @@ final class NoticeCursor {
       inboxIndex = reader.readVarint();
       inboxEpoch = reader.readLong();
       while (reader.hasRemaining()) {
-        overdueIds.add(reader.readLong());
+        announcedIds.add(reader.readLong());
       }
       generationStarted = true;
     } catch (IOException | MalformedDataException e) {
@@ -62,15 +65,15 @@ final class NoticeCursor {
   }
 
   /** Returns false if {@code messageId} was added before. */
-  boolean addOverdue(long messageId) {
-    return overdueIds.add(messageId);
+  boolean addAnnounced(long messageId) {
+    return announcedIds.add(messageId);
   }
 
   void saveFile() {
     generationStarted = true;
     ByteWriter writer =
         new ByteWriter().writeLong(generation).writeVarint(inboxIndex).writeLong(inboxEpoch);
-    overdueIds.forEach(writer::writeLong);
+    announcedIds.forEach(writer::writeLong);
     try {
       DurableFiles.writeAtomically(file, writer.toByteArray());
     } catch (IOException e) {

@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.vikela.core.Services;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
+import org.vikela.core.message.ReceivedNotes;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -28,11 +31,16 @@ public final class NoticeFeed {
   private static final int MAX_UNSAVED_ENTRY_COUNT = 64;
 
   private static final int OUTBOX_BATCH_SIZE = 256;
+  private static final long URGENT_LIFETIME_MILLIS =
+      Priority.URGENT.getDefaultTtlMicros() / Micros.MILLISECOND;
+  private static final InboxFilter UNANSWERED_UNDECIDED =
+      new InboxFilter(null, Priority.URGENT, false, null, null, null, null, true);
 
   private final NoticeCursor cursor;
   private final Consumer<Notice> listener;
   private long nextOverdueCheckMicros = Long.MIN_VALUE;
   private int unsavedEntryCount;
+  private long searchedChangeCount = -1;
 
   /**
    * Continues from {@code cursorFile}, which need not exist.
@@ -52,10 +60,15 @@ public final class NoticeFeed {
     try {
       if (overdueCheckDue) {
         nextOverdueCheckMicros = nowMicros + OVERDUE_CHECK_MICROS;
-        queryUnlocked(device, messages -> collectOverdue(messages, notices));
+        queryUnlocked(device, services -> collectOverdue(services.messages(), notices));
       }
       if (committed || overdueCheckDue) {
-        queryUnlocked(device, messages -> collectArrivals(messages, notices));
+        queryUnlocked(
+            device,
+            services -> {
+              collectArrivals(services.messages(), notices);
+              collectDisputes(services, notices);
+            });
       }
     } finally {
       // The cursor has passed these notices even if a later read found damage.
@@ -113,6 +126,34 @@ public final class NoticeFeed {
     }
   }
 
+  /**
+   * Announces each urgent referral whose retraction is disputed, even a read one, since its reader
+   * may have seen it as retracted. It must still be open: unanswered, and received within the
+   * lifetime of an urgent note.
+   */
+  private void collectDisputes(Services services, List<Notice> notices) {
+    ReceivedNotes inbox = services.messages().getInbox();
+    boolean unchanged = inbox.getChangeCount() == searchedChangeCount;
+    searchedChangeCount = inbox.getChangeCount();
+    long oldestMillis = services.status().getReading().wallMillis() - URGENT_LIFETIME_MILLIS;
+    long beforeIndex = unchanged || inbox.getCounts().undecidedCount() == 0 ? 0 : Long.MAX_VALUE;
+    while (beforeIndex > 0) {
+      InboxFilter.Batch batch = inbox.searchEntries(UNANSWERED_UNDECIDED, beforeIndex, 1);
+      for (InboxEntry entry : batch.entries()) {
+        InboxEntry.Message message = entry.message();
+        if (entry.appendedWallMillis() < oldestMillis) {
+          return;
+        } else if (message != null
+            && message.disputedRetractionId() != null
+            && message.correctionId() == null
+            && cursor.addAnnounced(message.disputedRetractionId())) {
+          notices.add(createNotice(Notice.Kind.URGENT_NOTE, entry));
+        }
+      }
+      beforeIndex = batch.nextBeforeIndex();
+    }
+  }
+
   private void collectOverdue(Messages messages, List<Notice> notices) {
     for (long index = 0;
         index < messages.getStatistics().outboxCount();
@@ -122,7 +163,7 @@ public final class NoticeFeed {
         if (!entry.dismissed()
             && (resend == null || resend.state() == OutboxState.CANCELLED)
             && messages.getCorrections().findCorrectionId(entry.messageId()) == null
-            && cursor.addOverdue(entry.messageId())) {
+            && cursor.addAnnounced(entry.messageId())) {
           notices.add(
               new Notice(
                   Notice.Kind.OVERDUE,
@@ -138,7 +179,10 @@ public final class NoticeFeed {
     if (message == null
         || entry.marks().read()
         || entry.acceptedFromIndex() != 0
-        || message.retractionId() != null) {
+        || message.retractionId() != null
+        || message.disputedRetractionId() != null
+        || message.correctionId() != null
+        || (message.content().retraction() && entry.kind() == InboxEntry.Kind.QUARANTINED)) {
       return Optional.empty();
     }
     boolean urgent = message.priority() == Priority.URGENT;
@@ -147,17 +191,18 @@ public final class NoticeFeed {
     }
     Notice.Kind kind = urgent ? Notice.Kind.URGENT_NOTE : Notice.Kind.REPLY;
     return Optional.of(
-        new Notice(
-            message.content().retraction() ? Notice.Kind.RETRACTION : kind,
-            "inbox/" + entry.index(),
-            entry.sender().enrolment().name()));
+        createNotice(message.content().retraction() ? Notice.Kind.RETRACTION : kind, entry));
   }
 
-  private static void queryUnlocked(DeviceAccess device, Consumer<Messages> action) {
+  private static Notice createNotice(Notice.Kind kind, InboxEntry entry) {
+    return new Notice(kind, "inbox/" + entry.index(), entry.sender().enrolment().name());
+  }
+
+  private static void queryUnlocked(DeviceAccess device, Consumer<Services> action) {
     device.query(
         services -> {
           if (!services.messages().getLock().isLocked()) {
-            action.accept(services.messages());
+            action.accept(services);
           }
           return true;
         });

@@ -1,6 +1,7 @@
 package org.vikela.cli.client.note;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,14 +39,49 @@ final class InboxActions {
       names = "--accept",
       paramLabel = "INDEX",
       split = ",",
-      description = "Append quarantined or set-aside entries again, so that they are forwarded.")
+      description =
+          "Accept quarantined entries, or retry set-aside ones, so that they are forwarded.")
   private List<Long> acceptedIndexes = new ArrayList<>();
+
+  @Option(
+      names = "--accept-notes-of",
+      paramLabel = "DEVICE_ID",
+      description = "Accept every quarantined note of this sender, but no retraction.")
+  private @Nullable String acceptedSender;
+
+  @Option(
+      names = "--accept-retraction",
+      paramLabel = "INDEX",
+      split = ",",
+      description = "Apply disputed retractions. INDEX is that of the note or of its retraction.")
+  private List<Long> retractedIndexes = new ArrayList<>();
+
+  @Option(
+      names = "--reject-retraction",
+      paramLabel = "INDEX",
+      split = ",",
+      description = "Reject disputed retractions, so that their notes are valid.")
+  private List<Long> restoredIndexes = new ArrayList<>();
+
+  @Option(
+      names = "--reject-retractions-of",
+      paramLabel = "DEVICE_ID",
+      description = "Reject every disputed retraction of this sender.")
+  private @Nullable String rejectedSender;
+
+  @Option(
+      names = "--skip",
+      paramLabel = "INDEX",
+      split = ",",
+      description =
+          "Set aside entries that a records system keeps failing, so that later ones follow.")
+  private List<Long> skippedIndexes = new ArrayList<>();
 
   @Option(
       names = "--retry",
       paramLabel = "INDEX",
       split = ",",
-      description = "Append set-aside entries again, unless they are quarantined.")
+      description = "Have set-aside entries forwarded again, unless they are quarantined.")
   private List<Long> retriedIndexes = new ArrayList<>();
 
   @Option(
@@ -74,8 +110,15 @@ final class InboxActions {
     markEntries(command, client, readIndexes, Json.createObject().put("read", true));
     markEntries(command, client, unreadIndexes, Json.createObject().put("read", false));
     markEntries(command, client, answeredIndexes, Json.createObject().put("answered", true));
-    acceptEntries(command, client, acceptedIndexes, "");
-    acceptEntries(command, client, retriedIndexes, "?retry=true");
+    ObjectNode skip = Json.createObject();
+    skip.putObject("set_aside").put("reason", "Skipped with 'vikela inbox --skip'");
+    markEntries(command, client, skippedIndexes, skip);
+    postActions(command, client, acceptedIndexes, "/accept");
+    postActions(command, client, retriedIndexes, "/accept?retry=true");
+    postActions(command, client, retractedIndexes, "/accept-retraction");
+    postActions(command, client, restoredIndexes, "/reject-retraction");
+    decideNotes(command, client, acceptedSender, "accept-notes", "Accepted notes: ");
+    decideNotes(command, client, rejectedSender, "reject-retractions", "Rejected retractions: ");
     for (long index : deletedIndexes) {
       deleteEntry(command, client, index, "");
     }
@@ -100,12 +143,26 @@ final class InboxActions {
         client.getJson("/v1/inbox/" + index), shown -> InboxFormat.formatEntry(client, shown));
   }
 
-  private static void acceptEntries(
-      ClientCommand command, DeviceClient client, List<Long> indexes, String query)
+  private static void decideNotes(
+      ClientCommand command,
+      DeviceClient client,
+      @Nullable String sender,
+      String action,
+      String label)
+      throws IOException {
+    if (sender != null) {
+      command.printResult(
+          client.postJson("/v1/inbox/" + action, Json.createObject().put("sender", sender)),
+          result -> label + result.path("count"));
+    }
+  }
+
+  private static void postActions(
+      ClientCommand command, DeviceClient client, List<Long> indexes, String action)
       throws IOException {
     for (long index : indexes) {
       command.printResult(
-          client.postAction("/v1/inbox/" + index + "/accept" + query),
+          client.postAction("/v1/inbox/" + index + action),
           shown -> InboxFormat.formatEntry(client, shown));
     }
   }

@@ -45,11 +45,22 @@ final class InboxFormat {
     Stream.of("read", "answered", "forwarded")
         .filter(mark -> entry.path(mark).asBoolean())
         .forEach(labels::add);
+    if (entry.has("possibly_forwarded") && !entry.path("forwarded").asBoolean()) {
+      labels.add("POSSIBLY FORWARDED: check the records system");
+    }
+    boolean quarantined = entry.path("kind").asText().equals("quarantined");
     if (entry.has("replaced_by")) {
       labels.add("arrived later as #" + entry.path("replaced_by"));
     } else if (entry.has("accepted_as")) {
       labels.add("accepted as #" + entry.path("accepted_as"));
-    } else if (entry.path("kind").asText().equals("quarantined")) {
+    } else if (entry.has("rejected")) {
+      labels.add("REJECTED: this retraction does not apply");
+    } else if (entry.has("disputed_by") || (quarantined && entry.has("retracts"))) {
+      labels.add(
+          ("RETRACTION DISPUTED: it came from a revoked handset. Check with the sender, then use"
+                  + " --accept-retraction %s or --reject-retraction %<s")
+              .formatted(entry.path("index")));
+    } else if (quarantined) {
       labels.add("QUARANTINED: check with the sender, then use --accept " + entry.path("index"));
     } else if (entry.has("set_aside")) {
       JsonNode reason = entry.at("/set_aside/reason");
@@ -72,11 +83,19 @@ final class InboxFormat {
     }
     if (entry.path("late").asBoolean()) {
       labels.add("LATE: past its lifetime");
+    } else if (entry.path("possibly_late").asBoolean()) {
+      labels.add("POSSIBLY LATE: may be past its lifetime");
     }
     labels.add("message " + entry.path("message_id").asText());
     labels.addAll(NoteFormat.listLabels(entry));
     if (entry.has("in_reply_to") && !entry.has("retracts")) {
       labels.add("in reply to " + entry.path("in_reply_to").asText());
+    }
+    if (entry.has("corrects")) {
+      labels.add("CORRECTS message " + entry.path("corrects").asText());
+    }
+    if (entry.has("corrected_by")) {
+      labels.add("REPLACED by message " + entry.path("corrected_by").asText());
     }
     entry.path("repeated_as").forEach(index -> labels.add("ORIGINAL of #" + index));
     if (entry.has("repeat_of")) {

@@ -31,6 +31,11 @@ final class InboxSearchOptions {
   @Option(names = "--set-aside", description = "Only entries that a records system refused.")
   private boolean setAside;
 
+  @Option(
+      names = "--undecided",
+      description = "Only quarantined notes, and those with a disputed retraction.")
+  private boolean undecided;
+
   @Option(names = "--sender", paramLabel = "DEVICE_ID", description = "Only from this device.")
   private String sender = "";
 
@@ -69,10 +74,11 @@ final class InboxSearchOptions {
     } while (remaining > 0 && page.hasNonNull("next_before"));
     printer.finishList("No entry matches.");
     command.printNotice(
-        "The inbox has %s unread (%s urgent) and %s set aside."
+        "The inbox has %s unread (%s urgent), %s undecided and %s set aside."
             .formatted(
                 page.path("unread_count"),
                 page.path("unread_urgent_count"),
+                page.path("undecided_count"),
                 page.path("set_aside_count")));
   }
 
@@ -87,6 +93,7 @@ final class InboxSearchOptions {
         "unread=" + (unread ? "true" : ""),
         "answered=" + (unanswered ? "false" : ""),
         "priority=" + (urgent ? "urgent" : ""),
+        "undecided=" + (undecided ? "true" : ""),
         "set_aside=" + (setAside ? "true" : ""));
   }
 }

@@ -59,10 +59,10 @@ final class NoteFormat {
     return labels;
   }
 
-  /** Returns a warning unless the handset that sent {@code note} is enrolled. */
+  /** Returns a warning unless the handset that sent {@code note} is enrolled or retired. */
   static Optional<String> describeSenderStatus(JsonNode note) {
     return Optional.of(note.path("sender_status").asText())
-        .filter(status -> !status.equals("enrolled"))
+        .filter(status -> !status.equals("enrolled") && !status.equals("retired"))
         .map(status -> "sender's handset " + status.toUpperCase(Locale.ROOT));
   }
 

@@ -35,6 +35,7 @@ class ListingCallCountTest implements DeviceAccess {
         "/v1/messages?state=cancelled&limit=1",
         "/v1/inbox",
         "/v1/inbox/search",
+        "/v1/changes",
         "/v1/conversations/MESSAGE_ID",
         "/v1/archive"
       })

@@ -39,11 +39,12 @@ final class Archive {
   private static final int NOTES_PER_ZIP = 10_000;
 
   private static final String COMMON_FIELDS =
-      "author,retracts,retracted_by,form_withdrawal/publisher,form_withdrawal/reason";
+      "author,retracts,retracted_by,form_withdrawal/publisher,form_withdrawal/reason,corrects,corrected_by";
   private static final String INBOX_FIELDS =
       "index,kind,received_at,sent_at,priority,sender,sender_name,sender_village,destination,"
           + "message_id,in_reply_to,read,answered,forwarded,accepted_as,"
-          + COMMON_FIELDS;
+          + COMMON_FIELDS
+          + ",disputed_by,rejected";
 
   private static final String OUTBOX_FIELDS =
       "index,state,saved_at,priority,destination,destination_name,message_id,in_reply_to,"

@@ -62,21 +62,41 @@ final class InboxHandlers {
         request.getDevice().query(services -> services.messages().getInbox().getEntry(index)));
   }
 
+  static Response getEntryById(Request request) {
+    Long messageId = MessageIds.parse(request.getPathParameter("message_id"));
+    return createResponse(
+        request,
+        request
+            .getDevice()
+            .query(
+                services ->
+                    Optional.ofNullable(messageId).map(services.messages().getInbox()::findEntry))
+            .orElseThrow(
+                () ->
+                    new HttpException(
+                        Status.NOT_FOUND, "the inbox has no note with that message_id")));
+  }
+
   static Response markEntry(Request request) throws IOException {
     long index = parseIndex(request);
-    Fields body = request.parseJsonBody("read", "answered", "forwarded", "set_aside");
+    Fields body =
+        request.parseJsonBody("read", "answered", "forwarded", "possibly_forwarded", "set_aside");
     InboxMarks.Update update =
         new InboxMarks.Update(
             body.findBoolean("read").orElse(null),
             body.findBoolean("answered").orElse(null),
             body.findBoolean("forwarded").orElse(null),
-            parseSetAsideReason(body));
+            parseSetAsideReason(body),
+            body.getFlag("possibly_forwarded"));
+    Long expectedMessageId = parseExpectedMessageId(request);
     DeviceAccess device =
         body.getFlag("read")
             ? request.getDevice().applyBackoff("read mark", 0)
             : request.getDevice();
     return createResponse(
-        request, changeEntry(device, request, index, inbox -> inbox.markEntry(index, update)));
+        request,
+        changeEntry(
+            device, request, index, inbox -> inbox.markEntry(index, update, expectedMessageId)));
   }
 
   static Response acceptEntry(Request request) {
@@ -126,7 +146,7 @@ final class InboxHandlers {
   }
 
   /** A wiped or restored device reuses indexes, so a change may name its entry's epoch too. */
-  private static InboxEntry changeEntry(
+  static InboxEntry changeEntry(
       Request request, long index, Function<ReceivedNotes, InboxEntry> change) {
     return changeEntry(request.getDevice(), request, index, change);
   }
@@ -169,7 +189,7 @@ final class InboxHandlers {
     return reason;
   }
 
-  private static Response createResponse(Request request, InboxEntry entry) {
+  static Response createResponse(Request request, InboxEntry entry) {
     return Response.fromJson(Status.OK, InboxJson.encodeEntry(entry, request));
   }
 }

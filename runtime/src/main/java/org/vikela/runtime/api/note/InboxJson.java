@@ -2,6 +2,7 @@ package org.vikela.runtime.api.note;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
@@ -86,15 +87,21 @@ final class InboxJson {
     json.put("read", marks.read())
         .put("answered", marks.answered())
         .put("forwarded", marks.forwarded());
+    if (marks.forwardedHere()) {
+      json.put("forwarded_here", true);
+    }
+    if (marks.possiblyForwarded()) {
+      json.put("possibly_forwarded", true);
+    }
     if (marks.setAsideReason() != null) {
       json.putObject("set_aside").put("reason", marks.setAsideReason());
     }
   }
 
   private static void putLinks(ObjectNode json, InboxEntry entry) {
-    if (entry.retractedId() != null) {
-      json.put("retracts", MessageIds.format(entry.retractedId()));
-    }
+    putMessageId(json, "retracts", entry.retractedId());
+    putMessageId(json, "repeat_of", entry.repeatedMessageId());
+    putMessageId(json, "corrects", entry.correctedIds().stream().findFirst().orElse(null));
     if (entry.outOfOrder()) {
       json.put("out_of_order", true);
     }
@@ -118,14 +125,21 @@ final class InboxJson {
     if (message.senderWallMillis() != null) {
       json.put("sender_clock", formatTime(message.senderWallMillis()));
     }
-    if (message.repeatedMessageId() != null) {
-      json.put("repeat_of", MessageIds.format(message.repeatedMessageId()));
-    }
     message.repeatIndexes().forEach(index -> json.withArray("repeated_as").add(index));
-    if (message.retractionId() != null) {
-      json.put("retracted_by", MessageIds.format(message.retractionId()));
+    putMessageId(json, "retracted_by", message.retractionId());
+    putMessageId(json, "disputed_by", message.disputedRetractionId());
+    putMessageId(json, "rejected_retraction", message.rejectedRetractionId());
+    putMessageId(json, "corrected_by", message.correctionId());
+    if (message.rejected()) {
+      json.put("rejected", true);
     }
     MessageJson.putContent(json, message.content());
+  }
+
+  private static void putMessageId(ObjectNode json, String name, @Nullable Long messageId) {
+    if (messageId != null) {
+      json.put(name, MessageIds.format(messageId));
+    }
   }
 
   private static String formatTime(long wallMillis) {

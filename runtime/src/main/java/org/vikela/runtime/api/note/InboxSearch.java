@@ -75,7 +75,8 @@ final class InboxSearch {
                 .map(Optional::get)
                 .reduce(Predicate::and)
                 .orElse(null),
-            query.findText("destination").map(id -> getMember(request, id)).orElse(null));
+            query.findText("destination").map(id -> getMember(request, id)).orElse(null),
+            query.findBoolean("undecided").orElse(null));
     beforeIndex = query.findInteger("before", 1).orElse(Long.MAX_VALUE);
     limit = query.findInteger("limit", 0).orElse(DEFAULT_LIMIT);
   }
@@ -92,6 +93,7 @@ final class InboxSearch {
     json.writeNumberField("unread_count", counts.unreadCount());
     json.writeNumberField("unread_urgent_count", counts.unreadUrgentCount());
     json.writeNumberField("set_aside_count", counts.setAsideCount());
+    json.writeNumberField("undecided_count", counts.undecidedCount());
     json.writeStringField("archive_path", request.appendKey(Archive.PATH));
     json.writeArrayFieldStart("entries");
     Long nextBefore = writeEntries(json);

@@ -15,7 +15,7 @@ import org.vikela.core.message.api.NoteRequest;
  * @param nextPosition where the next batch starts
  */
 record RowBatch<T>(List<T> rows, long nextPosition) {
-  private static final int MAX_POSITION_COUNT = 256;
+  static final int MAX_POSITION_COUNT = 256;
 
   /**
    * Reads from {@code startPosition} until {@code endPosition}, exclusive, {@code maxRowCount} rows
@@ -43,7 +43,7 @@ record RowBatch<T>(List<T> rows, long nextPosition) {
     return new RowBatch<>(rows, position);
   }
 
-  private static long countBodyBytes(JsonNode row) {
+  static long countBodyBytes(JsonNode row) {
     long byteCount = 0;
     for (JsonNode field : row) {
       byteCount += field instanceof BinaryNode body ? body.binaryValue().length : 0;

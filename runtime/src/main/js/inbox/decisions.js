@@ -1,0 +1,43 @@
+// A person's decisions on what a revoked phone wrote.
+import { getChangePath } from '../note/note-data.js';
+import { callApi } from '../platform/api.js';
+import { translate } from '../text/translate.js';
+import { createActionButton } from '../ui/action.js';
+import { askConfirmation } from '../ui/dialog.js';
+import { showConfirmation } from '../ui/toast.js';
+import { searchInbox } from './search.js';
+
+const BULK_ACTIONS = {
+  acceptNotes: { path: 'inbox/accept-notes', matches: (entry) => entry.kind === 'quarantined' && !entry.retracts },
+  rejectRetractions: { path: 'inbox/reject-retractions', matches: (entry) => entry.disputed_by },
+};
+
+/** Creates the button that applies `actionName` to each undecided note of the sender of `entry`. */
+export function createBulkButton(entry, actionName) {
+  const { path, matches } = BULK_ACTIONS[actionName];
+  const name = entry.sender_name;
+  return createActionButton(`button.plain.bulk.${actionName}`, translate(`${actionName}.action`, { name }), async () => {
+    const entries = (await searchInbox({ undecided: true, sender: entry.sender }, Infinity)).entries.filter(matches);
+    const count = entries.length;
+    if (count > 0 && await askConfirmation(translate(`${actionName}.question`, { count }),
+      translate(`${actionName}.explanation`, { name }), translate('decision.confirm'), 'primary')) {
+      // A note that arrives while the dialog is open stays undecided.
+      await callApi(path, { method: 'POST', body: { sender: entry.sender, last_index: entries[0].index } });
+      showConfirmation(translate('decision.saved'));
+    }
+  });
+}
+
+const postDecision = (entry, suffix) => callApi(getChangePath(entry, suffix), { method: 'POST' });
+
+/** Returns the buttons of a note whose retraction is disputed. */
+export function createDisputeButtons(entry) {
+  const acceptRetraction = async () => await askConfirmation(translate('dispute.acceptQuestion'),
+    translate('dispute.acceptExplanation', { name: entry.sender_name }), translate('decision.confirm'))
+    && postDecision(entry, '/accept-retraction');
+  return [
+    createActionButton('button.reject-retraction', translate('dispute.reject'), () => postDecision(entry, '/reject-retraction')),
+    createActionButton('button.accept-retraction', translate('dispute.accept'), acceptRetraction),
+    createBulkButton(entry, 'rejectRetractions'),
+  ];
+}

@@ -2,495 +2,346 @@ package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.commons.io.function.IORunnable;
-import org.jspecify.annotations.Nullable;
-import org.vikela.node.client.InboxCursor.Position;
-import org.vikela.node.client.RecordsSystem.AttachedFile;
+import java.util.concurrent.TimeUnit;
+import org.vikela.node.client.EntryQueue.Task;
+import org.vikela.node.client.Ledger.Progress;
+import org.vikela.node.client.Ledger.Status;
+import org.vikela.node.client.PostSender.Failure;
 import org.vikela.runtime.http.Json;
 
 /**
- * Passes inbox entries to a records system in order, and their attachments as these arrive. An
- * entry that the system refuses is marked as set aside on the device, and holds back no other.
+ * Passes an inbox to a records system. It computes the {@link DuePosts} of each entry that the
+ * device's change feed lists, and reads that feed to its end before each attempt, so that it knows
+ * every earlier note of the entry's sender.
  */
-public final class Forwarder implements InboxReader.Handler {
-  private static final Pattern STATUS_TEXT = Pattern.compile("HTTP \\d{3}");
-  private static final String FILE_REFUSAL_PREFIX = "Attachment '";
+public final class Forwarder implements Closeable {
+  private static final long RESUME_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final Duration LONG_POLL = Duration.ofSeconds(InboxReader.LONG_POLL_SECONDS);
 
-  private interface RequestRunner {
-    EntrySender.Result runRequest(JsonNode entry, IORunnable request)
-        throws IOException, InterruptedException;
-  }
-
-  private final DeviceInbox inbox;
-  private final EntrySender sender;
-  private final NoticeSender notices;
-  private final InterimWithdrawals withdrawals;
-  private final ForwardingHistory history;
+  private final Path cursorFile;
   private final RecordsSystem system;
-  private final InboxCursor cursor;
-  private final Retrier retrier;
   private final InboxReader.Handler listener;
-  private @Nullable InboxReview review;
-  private boolean lateFilesFound;
-  private long nextCheckNanos = System.nanoTime();
-  private long nextLateFilesNanos = System.nanoTime();
+  private final Ledger ledger;
+  private final DeviceInbox inbox;
+  private final PostSender sender;
+  private final EntryQueue queue;
+  private Set<String> withdrawnForms;
+  private String cursor;
+  private long lastIndex;
+  private long reportedIndex = -1;
+  private long attemptCount;
+  private long resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
 
-  /** A failed commit is costly for the device, so a review repeats no mark after one. */
-  private boolean markFailed;
-
-  /** Passes each entry to {@code listener} after the attempt, with its new marks and no content. */
+  /**
+   * Opens the ledger in {@code cursorFile}. A new one skips the entries up to {@code initialIndex}.
+   *
+   * @param listener gets each new entry after its post, with its new marks and no content
+   */
   public Forwarder(
       DeviceClient device,
       RecordsSystem system,
-      InboxCursor cursor,
+      Path cursorFile,
+      long initialIndex,
       Retrier retrier,
-      InboxReader.Handler listener) {
+      InboxReader.Handler listener)
+      throws IOException, InterruptedException {
+    this.cursorFile = cursorFile;
     this.system = system;
-    this.cursor = cursor;
-    this.retrier = retrier;
     this.listener = listener;
-    inbox = new DeviceInbox(device, cursor, retrier);
-    sender = new EntrySender(inbox, system, cursor, retrier, this::sendLateFilesOfOthers);
-    history = cursor.getHistory();
-    notices = new NoticeSender(inbox, sender, system, history, retrier);
-    withdrawals = new InterimWithdrawals(inbox, notices);
+    ledger = new Ledger(cursorFile);
+    CursorOwner owner = ledger.findOwner();
+    if (owner == null) {
+      InboxCursor earlier = new InboxCursor(cursorFile, initialIndex);
+      owner = CursorMigration.fillLedger(earlier, device, retrier, system, ledger);
+    }
+    inbox = new DeviceInbox(device, owner, retrier);
+    sender = new PostSender(inbox, system, ledger);
+    queue = new EntryQueue(retrier);
+    Progress progress = ledger.getProgress();
+    withdrawnForms = progress.withdrawnForms();
+    lastIndex = progress.lastIndex();
+    boolean restored =
+        readPage(progress.lastCursor(), 1, Duration.ZERO).path("restarted").asBoolean();
+    cursor = restored ? "" : progress.resumeCursor();
+    ledger.openForWriting(owner);
+    // Until the feed is read, the device may have a position from before a restore.
+    reportPosition(0);
+    readWithdrawnForms();
   }
 
-  @Override
-  public void startReading() throws IOException, InterruptedException {
-    // Until the first page, the cursor's index may be from before a wipe of the device.
-    inbox.reportPosition(0, system);
-    if (cursor.getPosition().index() == 0) {
-      cursor.setWithdrawnForms(notices.refreshWithdrawnForms());
+  /** Returns once every entry that the inbox has is posted, refused, or waiting for a change. */
+  public void forwardAvailable() throws IOException, InterruptedException {
+    for (attemptAll(); queue.findDelay().isPresent(); attemptAll()) {
+      waitForChange();
+    }
+  }
+
+  /** Forwards entries as they arrive, through restarts of the device, until a permanent failure. */
+  public void followInbox(InboxReader.PollListener pollListener)
+      throws IOException, InterruptedException {
+    while (true) {
+      attemptAll();
+      inbox
+          .retrier()
+          .runUntilSuccess(
+              "calling the device",
+              () -> {
+                pollListener.onPoll();
+                return true;
+              });
+      waitForChange();
     }
   }
 
   @Override
-  public void handleEntry(JsonNode entry) throws IOException, InterruptedException {
-    boolean sentAhead = sender.removeSentAhead(Position.of(entry));
-    if (!sentAhead) {
-      history.clearIndex(Position.of(entry));
-    }
-    boolean due = !sentAhead && sender.isForwardable(entry);
-    cursor.setDeleted(Position.of(entry), false);
-    if (!due) {
-      recordSkipped(entry);
-    }
-    listener.handleEntry(redactEntry(due ? forwardEntry(entry) : entry));
-    completeProbes();
+  public void close() throws IOException {
+    ledger.close();
   }
 
-  @Override
-  public void finishPage() throws IOException, InterruptedException {
-    cursor.savePosition();
-    inbox.reportPosition(cursor.getCompletedIndex(), system);
-  }
-
-  @Override
-  public boolean reviewHandled(boolean toEnd) throws IOException, InterruptedException {
-    boolean noticesRetried = notices.retryRefusedIfDue(toEnd);
-    cursor.savePosition();
-    if (!noticesRetried) {
+  /** Reads the changes, and returns whether an entry could then be attempted. */
+  boolean attemptNext() throws IOException, InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    } else if (System.nanoTime() - resumeNanos >= 0) {
+      resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
+      queue.resumeAll();
+    }
+    readChanges(Duration.ZERO);
+    Task task = queue.pollTask();
+    if (task == null || ++attemptCount % InboxReader.PAGE_SIZE == 0) {
+      reportPosition(queue.getFinishedIndex(lastIndex));
+    }
+    if (task == null) {
+      return readWithdrawnForms();
+    }
+    JsonNode entry = inbox.findEntry(task.position).orElse(null);
+    if (entry == null && task.failedEntry != null) {
+      // If the note is at another index now, the state there holds.
+      entry =
+          inbox.findNote(task.failedEntry.path("message_id")).isEmpty() ? task.failedEntry : null;
+    }
+    if (entry == null) {
+      queue.removeTask(task);
       return true;
     }
-    if (review == null) {
-      if (!toEnd && System.nanoTime() - nextCheckNanos < 0) {
-        return true;
-      }
-      markFailed = false;
-      lateFilesFound = false;
-      withdrawals.clearAnswers();
-      review =
-          new InboxReview(
-              inbox,
-              cursor,
-              notices.refreshWithdrawnForms(),
-              inbox.readIncarnation(),
-              this::reviewEntry,
-              notices::sendWithdrawalIfKnown,
-              this::reviewMark);
+    DuePosts due = updateEntry(entry, cursor);
+    if (!due.isFinished() && !task.isBlocked()) {
+      attemptEntry(task, entry, due);
     }
-    boolean finished;
+    return true;
+  }
+
+  private void attemptAll() throws IOException, InterruptedException {
+    boolean attempted;
     do {
-      finished = review.runSlice();
-      completeProbes();
-      finishPage();
-    } while (toEnd && !finished);
-    if (finished) {
-      // More files are likely to follow those that a review has found.
-      nextCheckNanos = System.nanoTime() + (lateFilesFound ? 0 : review.getPauseNanos());
-      review = null;
-    }
-    return !finished || !cursor.listIncomplete().isEmpty();
+      attempted = attemptNext();
+    } while (attempted);
   }
 
-  /**
-   * Makes one attempt for each late file and notice of the other entries, while {@code failing} is
-   * retried.
-   */
-  private void sendLateFilesOfOthers(JsonNode failing) throws IOException, InterruptedException {
-    if (System.nanoTime() - nextLateFilesNanos < 0) {
-      return;
+  /** Waits at most until the next retry. */
+  private void waitForChange() throws IOException, InterruptedException {
+    readChanges(
+        queue.findDelay().filter(delay -> delay.compareTo(LONG_POLL) < 0).orElse(LONG_POLL));
+  }
+
+  /** Returns whether a form has been withdrawn, so that every entry must be read again. */
+  private boolean readWithdrawnForms() throws IOException, InterruptedException {
+    Set<String> earlier = withdrawnForms;
+    withdrawnForms = system.takesOnlySubmissions() ? Set.of() : inbox.listWithdrawnForms();
+    if (earlier.containsAll(withdrawnForms)) {
+      return false;
     }
-    notices.retryRefusedIfDue(false);
-    Set<String> reportedForms = cursor.getWithdrawnForms();
-    InboxReview fileReview =
-        new InboxReview(
-            inbox,
-            cursor,
-            withdrawals.startPass(),
-            cursor.getReviewedIncarnation(),
-            entry -> {
-              if (!Position.of(entry).equals(Position.of(failing)) && sender.isForwardable(entry)) {
-                sendLateFiles(entry, this::attemptRequest);
-              }
-            },
-            withdrawals::attemptWithdrawal,
-            entry -> {});
-    boolean finished;
-    do {
-      finished = fileReview.runSlice();
-      if (withdrawals.hasFailures() && !cursor.getWithdrawnForms().isEmpty()) {
-        cursor.setWithdrawnForms(reportedForms);
+    cursor = "";
+    queue.restartFeed();
+    return true;
+  }
+
+  private void readChanges(Duration timeout) throws IOException, InterruptedException {
+    JsonNode page = null;
+    while (page == null || page.path("has_more").asBoolean()) {
+      page = readPage(cursor, InboxReader.PAGE_SIZE, page == null ? timeout : Duration.ZERO);
+      if (page.path("restarted").asBoolean()) {
+        cursor = "";
+        queue.restartFeed();
+        reportedIndex = -1;
+        reportPosition(0);
       }
-      cursor.savePosition();
-    } while (!finished);
-    nextLateFilesNanos =
-        System.nanoTime() + (withdrawals.isStopped() ? 0 : fileReview.getPauseNanos());
+      for (JsonNode entry : page.path("entries")) {
+        DuePosts due = updateEntry(inbox.owner().addDeviceFields(entry), cursor);
+        if (entry.path("index").asLong() > lastIndex
+            && due.posts().stream().noneMatch(post -> post.type() == Post.Type.ENTRY)) {
+          printEntry(entry);
+        }
+      }
+      cursor = page.path("cursor").asText();
+    }
+    lastIndex = page.path("last_index").asLong();
+    ledger.putProgress(
+        new Progress(cursor, queue.getResumeCursor(cursor), lastIndex, withdrawnForms));
   }
 
-  /** Leaves a request that fails in any way to the next review. */
-  private EntrySender.Result attemptRequest(JsonNode entry, IORunnable request) {
-    try {
-      request.run();
-      return EntrySender.Result.ACCEPTED;
-    } catch (IOException e) {
-      retrier
-          .log()
-          .accept(
-              "forwarding a file of inbox entry "
-                  + entry.path("index")
-                  + " failed: "
-                  + e.getMessage());
-      return EntrySender.Result.OBSOLETE;
+  private JsonNode readPage(String after, int limit, Duration timeout)
+      throws IOException, InterruptedException {
+    JsonNode page =
+        inbox.readJson(
+            "/v1/changes?cursor="
+                + after
+                + "&limit="
+                + limit
+                + "&wait_s="
+                + timeout.toMillis() / 1e3);
+    inbox.owner().bindDevice(page, cursorFile.toString());
+    return page;
+  }
+
+  private DuePosts updateEntry(JsonNode entry, String readAfter) throws IOException {
+    if (system.takesOnlySubmissions() && entry.has("retracted_by") && !entry.has("accepted_as")) {
+      Post note = Post.ofNote(entry);
+      if (OpenRosaServer.isSubmission(entry) && ledger.getRow(note).status() != Status.ACCEPTED) {
+        ledger.putStatus(note, Status.RETRACTED);
+      }
+    }
+    DuePosts due = computeDuePosts(entry);
+    queue.updateEntry(entry, due, readAfter);
+    return due;
+  }
+
+  private DuePosts computeDuePosts(JsonNode entry) {
+    return DuePosts.compute(entry, system.takesOnlySubmissions(), withdrawnForms, ledger::getRow);
+  }
+
+  /** Gives each post one attempt, and then sets the marks that the entry has earned. */
+  private void attemptEntry(Task task, JsonNode entry, DuePosts initial)
+      throws IOException, InterruptedException {
+    Set<String> attemptedKeys = new HashSet<>(task.deferredKeys);
+    JsonNode marked = entry;
+    Failure retry = null;
+    boolean notePosted = false;
+    DuePosts due = initial;
+    // The outcome of a note's post makes its attachments and notices due.
+    for (int pass = 0; pass < 2; pass++, due = computeDuePosts(entry)) {
+      for (Post post : due.posts()) {
+        if (!attemptedKeys.add(post.key())) {
+          continue;
+        }
+        Failure failure = sender.sendPost(post);
+        if (failure != null && !failure.refusal()) {
+          retry = failure;
+          if (post.isOrdered() || HttpFailures.isOutage(failure.cause())) {
+            retryTask(task, entry, failure);
+            return;
+          }
+          continue;
+        }
+        queue.resetBackoff();
+        notePosted |= post.type() == Post.Type.ENTRY;
+        if (failure != null) {
+          marked = reportRefusal(task, post, failure.cause());
+        }
+      }
+    }
+    if (!due.marks().isEmpty()) {
+      marked = inbox.markEntry(entry, due.marks()).orElse(marked);
+      logMissingFiles(entry, due);
+    }
+    if (notePosted) {
+      printEntry(inbox.owner().addDeviceFields(marked));
+    }
+    queue.updateEntry(entry, due, cursor);
+    if (retry == null) {
+      queue.suspendTask(task);
+    } else {
+      retryTask(task, entry, retry);
     }
   }
 
-  /**
-   * Records the {@code forwarded} mark of a handled entry, or sets one that a restore has erased.
-   */
-  private void reviewMark(JsonNode entry) throws IOException, InterruptedException {
-    Position position = Position.of(entry);
-    boolean marked = entry.path("forwarded").asBoolean();
-    if (marked && !history.wasForwarded(position)) {
-      history.addForwarded(position);
-      notices.recordForm(entry);
-    } else if (!marked && history.wasForwarded(position) && !markFailed && canBeMarked(entry)) {
-      markFailed = inbox.markEntry(entry, Json.createObject().put("forwarded", true)).isEmpty();
+  private void retryTask(Task task, JsonNode entry, Failure failure) {
+    queue.retryTask(task, entry, failure.cause());
+    String advice =
+        task.isBlocking() && !HttpFailures.isOutage(failure.cause())
+            ? ". Its sender's later notes wait for it, unless you run 'vikela inbox --skip "
+                + entry.path("index")
+                + "'"
+            : "";
+    long delayMillis = queue.findDelay().orElseThrow().toMillis();
+    logEntry(
+        entry,
+        "failed: "
+            + failure.cause().getMessage()
+            + "; retrying in "
+            + delayMillis
+            + " ms"
+            + advice);
+  }
+
+  /** Returns the entry of {@code post}, with its mark if the device stored one. */
+  private JsonNode reportRefusal(Task task, Post post, IOException cause)
+      throws IOException, InterruptedException {
+    JsonNode marked = null;
+    if (post.setsEntryAside()) {
+      String file =
+          post.header().has("name")
+              ? "Attachment '" + post.header().path("name").asText() + "': "
+              : "";
+      String reason =
+          cause instanceof ApiException answer
+              ? answer.describeRefusal()
+              : "No answer: " + cause.getMessage();
+      ObjectNode marks = Json.createObject();
+      marks.putObject("set_aside").put("reason", file + reason);
+      marked = inbox.markEntry(post.entry(), marks).orElse(null);
+    }
+    if (marked == null) {
+      task.deferredKeys.add(post.key());
+      logEntry(
+          post.entry(),
+          "has a refused "
+              + post.header().path("kind").asText()
+              + " post, which is sent again every hour");
+      return post.entry();
+    }
+    logEntry(
+        marked,
+        "was refused and is set aside; 'vikela inbox --set-aside' shows the server's reason");
+    return marked;
+  }
+
+  private void logMissingFiles(JsonNode entry, DuePosts due) {
+    for (JsonNode attachment : entry.path("attachments")) {
+      if (due.marks().has("forwarded") && !attachment.has("content_path")) {
+        logEntry(
+            entry,
+            "was forwarded without %s (%s)"
+                .formatted(attachment.path("name"), attachment.path("state").asText()));
+      }
     }
   }
 
-  /** A retry removes the mark until it succeeds, which that of a retracted form never does. */
-  private static boolean canBeMarked(JsonNode entry) {
-    return !isDeleted(entry)
-        && !entry.path("reason").asText().equals("damaged")
-        && !entry.has("replaced_by")
-        && (!entry.has("accepted_as") || entry.has("retracted_by"));
-  }
-
-  /**
-   * A forwarder's output is a log, so it omits the body, attachments and the server's reason, which
-   * may quote them.
-   */
-  private static JsonNode redactEntry(JsonNode entry) {
+  /** The output is a log, so it omits the content, and a server's reason, which may quote that. */
+  private void printEntry(JsonNode entry) throws IOException, InterruptedException {
     ObjectNode redacted = entry.deepCopy();
     if (redacted.has("set_aside")) {
       redacted.putObject("set_aside");
     }
-    return redacted.remove(List.of("body_base64", "quarantined_body_base64", "attachments"));
+    listener.handleEntry(
+        redacted.remove(List.of("body_base64", "quarantined_body_base64", "attachments")));
   }
 
-  private JsonNode forwardEntry(JsonNode entry) throws IOException, InterruptedException {
-    List<AttachedFile> files = inbox.downloadFiles(listUnsent(entry, List.of()));
-    sender.pinOriginalFields(entry);
-    AtomicBoolean filesSent = new AtomicBoolean();
-    EntrySender.Result result =
-        sender.sendWithRetries(entry, () -> filesSent.set(sender.sendEntry(entry, files)));
-    if (result.refusal().isPresent()) {
-      JsonNode marked = setAside(entry, result.refusal().get());
-      notices.sendOrDeferWithdrawal(entry);
-      return marked;
-    } else if (!result.accepted()) {
-      JsonNode current = inbox.findEntry(Position.of(entry)).orElse(entry);
-      recordSkipped(current);
-      return current;
-    }
-    notices.sendNotices(entry);
-    return filesSent.get()
-        ? sendFiles(
-            entry,
-            List.of(),
-            files.stream().map(AttachedFile::name).toList(),
-            false,
-            sender::sendWithRetries)
-        : sendFiles(entry, files, List.of(), false, sender::sendWithRetries);
-  }
-
-  /** A restore can bring a deleted note back, and a deleted retraction still applies. */
-  private void recordSkipped(JsonNode entry) throws IOException, InterruptedException {
-    recordRetraction(entry);
-    if (isDeleted(entry)) {
-      cursor.setDeleted(Position.of(entry), true);
-      cursor.unpinFields(entry);
-      if (entry.has("retracts")) {
-        notices.sendDeletedRetraction(entry);
-      }
+  private void reportPosition(long index) throws IOException, InterruptedException {
+    if (index != reportedIndex) {
+      inbox.reportPosition(index, system.takesOnlySubmissions());
+      reportedIndex = index;
     }
   }
 
-  /**
-   * Tracks an entry that only its retraction keeps from the system, as a quarantine undoes that.
-   */
-  private void recordRetraction(JsonNode entry) {
-    boolean onlyRetracted =
-        !sender.isForwardable(entry)
-            && sender.isForwardable(((ObjectNode) entry.deepCopy()).without("retracted_by"));
-    cursor.setRetractionId(
-        Position.of(entry), onlyRetracted ? entry.path("retracted_by").asText() : null);
-  }
-
-  /** Returns whether a restore, and no quarantine, has removed the retraction of {@code entry}. */
-  private boolean isRetractionErased(JsonNode entry) throws IOException, InterruptedException {
-    String retractionId = cursor.findRetractionId(Position.of(entry));
-    return retractionId != null && !(isSenderWithdrawn(entry) && inbox.hasNote(retractionId));
-  }
-
-  private static boolean isSenderWithdrawn(JsonNode entry) {
-    return Set.of("revoked", "replaced").contains(entry.path("sender_status").asText());
-  }
-
-  static boolean isDeleted(JsonNode entry) {
-    return entry.path("kind").asText().equals("deleted") || entry.has("deleted");
-  }
-
-  private void completeProbes() throws IOException, InterruptedException {
-    for (JsonNode entry = sender.pollAcceptedProbe();
-        entry != null;
-        entry = sender.pollAcceptedProbe()) {
-      history.clearIndex(Position.of(entry));
-      notices.sendNotices(entry);
-      sendFiles(
-          entry,
-          inbox.downloadFiles(listUnsent(entry, List.of())),
-          List.of(),
-          false,
-          sender::sendWithRetries);
-    }
-  }
-
-  private void reviewEntry(JsonNode entry) throws IOException, InterruptedException {
-    Position position = Position.of(entry);
-    InboxCursor.Outcome outcome = cursor.findOutcome(position);
-    InboxCursor.Incomplete incomplete = cursor.findIncomplete(position);
-    if (!sender.isForwardable(entry)) {
-      recordRetraction(entry);
-      if (isDeleted(entry)
-          && ((outcome != null && !outcome.refusal().isEmpty())
-              || (incomplete != null && !incomplete.expired()))) {
-        cursor.setDeleted(position, true);
-      }
-      // The mark makes the app say that the records system may have the retracted note.
-      if (entry.has("retracted_by")
-          && (incomplete != null
-              || history.wasAttempted(position)
-              || (outcome != null && outcome.refusal().isEmpty()))) {
-        markEntry(entry, "");
-      } else if (cursor.isSettled(entry.path("accepted_as").asLong())) {
-        // A restore can undo a retry, so the refusal stays until the retry has succeeded.
-        cursor.removeOutcome(position);
-      }
-      cursor.removeIncomplete(position);
-      if (!entry.has("accepted_as") || entry.path("forwarded").asBoolean()) {
-        history.setAttempted(position, false);
-      }
-      return;
-    } else if (isRetractionErased(entry)) {
-      // A refusal in the cursor would post the entry after a deletion and another restore.
-      if (isSenderWithdrawn(entry) && !entry.has("set_aside") && !markFailed) {
-        markFailed = !inbox.setAsideForErasedRetraction(entry);
-      }
-      return;
-    } else if (wasSkipped(position)
-        || (outcome != null && outcome.marked() && !entry.has("set_aside"))) {
-      // Each attempt saves the cursor, so the entry stays due until the last one has ended.
-      JsonNode current = forwardEntry(entry);
-      cursor.setDeleted(position, isDeleted(current));
-      recordRetraction(current);
-      return;
-    } else if (outcome != null && !outcome.marked() && !markFailed) {
-      markEntry(entry, outcome.refusal());
-    }
-    sendLateFiles(entry, sender::sendWithRetries);
-  }
-
-  private boolean wasSkipped(Position position) {
-    return cursor.wasDeleted(position) || cursor.findRetractionId(position) != null;
-  }
-
-  private void sendLateFiles(JsonNode entry, RequestRunner runner)
-      throws IOException, InterruptedException {
-    InboxCursor.Outcome outcome = cursor.findOutcome(Position.of(entry));
-    InboxCursor.Incomplete incomplete = cursor.findIncomplete(Position.of(entry));
-    boolean refused = outcome != null && !outcome.refusal().isEmpty();
-    List<String> sentNames = incomplete == null ? listInitialNames(entry) : incomplete.sentNames();
-    List<JsonNode> unsent = listUnsent(entry, sentNames);
-    if (incomplete == null
-        ? !refused && !unsent.isEmpty() && !wasSkipped(Position.of(entry))
-        : !incomplete.expired() || !unsent.isEmpty()) {
-      List<AttachedFile> files = inbox.downloadFiles(unsent);
-      lateFilesFound |= !files.isEmpty();
-      sendFiles(entry, files, sentNames, refused, runner);
-    }
-  }
-
-  /**
-   * Sends {@code files}, records what the entry still lacks, and returns it with its new marks.
-   *
-   * @param refusedEarlier whether the system has refused one of {@code earlierNames}
-   */
-  private JsonNode sendFiles(
-      JsonNode entry,
-      List<AttachedFile> files,
-      List<String> earlierNames,
-      boolean refusedEarlier,
-      RequestRunner runner)
-      throws IOException, InterruptedException {
-    JsonNode marked = entry;
-    boolean refused = refusedEarlier;
-    List<String> sentNames = new ArrayList<>(earlierNames);
-    for (AttachedFile file : files) {
-      EntrySender.Result result =
-          runner.runRequest(entry, () -> system.sendAttachment(entry, file));
-      if (result.refusal().isPresent()) {
-        marked =
-            setAside(entry, FILE_REFUSAL_PREFIX + file.name() + "': " + result.refusal().get());
-        refused = true;
-      } else if (!result.accepted()) {
-        break;
-      }
-      sentNames.add(file.name());
-    }
-    Position position = Position.of(entry);
-    if (!refused) {
-      cursor.removeOutcome(position);
-    }
-    if (entry.path("attachments_pending").asBoolean() || !listUnsent(entry, sentNames).isEmpty()) {
-      cursor.putIncomplete(new InboxCursor.Incomplete(position, sentNames, false));
-      return marked;
-    }
-    // A cursor of release 0.4.0 does not record that an earlier file was refused.
-    refused |=
-        cursor.findIncomplete(position) != null
-            && entry.at("/set_aside/reason").asText().startsWith(FILE_REFUSAL_PREFIX);
-    if (!refused) {
-      marked = markEntry(entry, "");
-    }
-    List<String> missing = describeMissingFiles(entry, sentNames);
-    if (!refused && missing.isEmpty() && listInitialNames(entry).containsAll(sentNames)) {
-      cursor.removeIncomplete(position);
-    } else {
-      cursor.putIncomplete(new InboxCursor.Incomplete(position, sentNames, true));
-    }
-    if (!missing.isEmpty()) {
-      retrier
-          .log()
-          .accept(
-              "inbox entry "
-                  + position.index()
-                  + " was forwarded without "
-                  + String.join(", ", missing));
-    }
-    return marked;
-  }
-
-  private static List<String> describeMissingFiles(JsonNode entry, List<String> sentNames) {
-    return entry
-        .path("attachments")
-        .valueStream()
-        .filter(attachment -> !sentNames.contains(attachment.path("name").asText()))
-        .map(attachment -> attachment.path("name") + " (" + attachment.path("state").asText() + ")")
-        .toList();
-  }
-
-  private JsonNode setAside(JsonNode entry, String reason)
-      throws IOException, InterruptedException {
-    JsonNode marked = markEntry(entry, reason);
-    retrier
-        .log()
-        .accept(
-            "inbox entry "
-                + entry.path("index")
-                + " was refused and is set aside; 'vikela inbox --set-aside' shows the server's reason");
-    return marked;
-  }
-
-  /** Marks {@code entry} as set aside for {@code refusal}, or as forwarded if that is empty. */
-  private JsonNode markEntry(JsonNode entry, String refusal)
-      throws IOException, InterruptedException {
-    ObjectNode marks = Json.createObject();
-    if (refusal.isEmpty()) {
-      cursor.unpinFields(entry);
-      marks.put("forwarded", true);
-    } else {
-      marks.putObject("set_aside").put("reason", refusal);
-    }
-    Optional<JsonNode> marked = inbox.markEntry(entry, marks);
-    markFailed |= marked.isEmpty();
-    if (marked.filter(stored -> stored.path("forwarded").asBoolean()).isPresent()) {
-      history.addForwarded(Position.of(entry));
-    }
-    if (refusal.isEmpty() && marked.isPresent()) {
-      cursor.removeOutcome(Position.of(entry));
-    } else {
-      cursor.putOutcome(
-          new InboxCursor.Outcome(Position.of(entry), redactRefusal(refusal), marked.isPresent()));
-    }
-    return marked.orElse(entry);
-  }
-
-  /** The cursor file is not encrypted, so it gets only the status of {@code refusal}. */
-  private static String redactRefusal(String refusal) {
-    Matcher status = STATUS_TEXT.matcher(refusal);
-    if (status.find()) {
-      return status.group();
-    }
-    return refusal.isEmpty() ? "" : "No answer";
-  }
-
-  /** Returns the names of the attachments that the note had when it was saved. */
-  private static List<String> listInitialNames(JsonNode entry) {
-    return entry
-        .path("attachments")
-        .valueStream()
-        .filter(attachment -> !attachment.path("added").asBoolean())
-        .map(attachment -> attachment.path("name").asText())
-        .toList();
-  }
-
-  private static List<JsonNode> listUnsent(JsonNode entry, List<String> sentNames) {
-    return entry
-        .path("attachments")
-        .valueStream()
-        .filter(attachment -> attachment.has("content_path"))
-        .filter(attachment -> !sentNames.contains(attachment.path("name").asText()))
-        .toList();
+  private void logEntry(JsonNode entry, String text) {
+    inbox.retrier().log().accept("inbox entry " + entry.path("index") + " " + text);
   }
 }

@@ -13,26 +13,12 @@ import org.vikela.core.kernel.Epochs;
  * passes on the entries that the cursor lacks.
  */
 public final class InboxReader {
-  private static final int PAGE_SIZE = 256;
-  private static final int LONG_POLL_SECONDS = 25;
-  private static final int SHORT_POLL_SECONDS = 1;
+  static final int PAGE_SIZE = 256;
+  static final int LONG_POLL_SECONDS = 25;
 
   /** Handles entries, to which {@code device_id} and {@code program_id} have been added. */
   public interface Handler {
     void handleEntry(JsonNode entry) throws IOException, InterruptedException;
-
-    default void startReading() throws IOException, InterruptedException {}
-
-    /** Runs after each page that has entries. */
-    default void finishPage() throws IOException, InterruptedException {}
-
-    /**
-     * Checks some handled entries for changes, or all if {@code toEnd}. Returns whether it should
-     * soon run again.
-     */
-    default boolean reviewHandled(boolean toEnd) throws IOException, InterruptedException {
-      return false;
-    }
   }
 
   /** Runs before each long poll of a followed inbox. */
@@ -40,7 +26,7 @@ public final class InboxReader {
     void onPoll() throws IOException;
   }
 
-  /** A listing, and the indexes of its entries that repeat a damaged one. */
+  /** A listing, and the indexes of its entries that repeat a damaged or quarantined one. */
   private record Page(JsonNode listing, Set<Long> repairIndexes) {}
 
   private final DeviceClient client;
@@ -55,36 +41,34 @@ public final class InboxReader {
 
   /** Handles the entries that the inbox has now. */
   public void readAvailable() throws IOException, InterruptedException {
-    bindDevice(readStart());
+    cursor.bindDevice(readStart());
+    cursor.writeFile();
     JsonNode page;
     do {
       page = readPage(cursor.getPosition(), PAGE_SIZE, 0);
       handlePage(findRepairs(page));
     } while (page.path("entries").size() == PAGE_SIZE);
-    handler.reviewHandled(true);
   }
 
   /** Handles entries as they arrive, through restarts of the device, until a permanent failure. */
   public void followInbox(Retrier retrier, PollListener listener)
       throws IOException, InterruptedException {
-    bindDevice(retrier.runUntilSuccess("reading the inbox", this::readStart));
-    boolean hasPendingWork = true;
+    cursor.bindDevice(retrier.runUntilSuccess("reading the inbox", this::readStart));
+    cursor.writeFile();
     while (!Thread.interrupted()) {
-      int waitSeconds = hasPendingWork ? SHORT_POLL_SECONDS : LONG_POLL_SECONDS;
       handlePage(
           retrier.runUntilSuccess(
               "reading the inbox",
               () -> {
                 listener.onPoll();
-                return findRepairs(readPage(cursor.getPosition(), PAGE_SIZE, waitSeconds));
+                return findRepairs(readPage(cursor.getPosition(), PAGE_SIZE, LONG_POLL_SECONDS));
               }));
-      hasPendingWork = handler.reviewHandled(false);
     }
     throw new InterruptedException();
   }
 
   /** Returns a page that names the device, after marking the entries that a new cursor skips. */
-  private JsonNode readStart() throws IOException {
+  JsonNode readStart() throws IOException {
     JsonNode start = readPage(cursor.getPosition(), 1, 0);
     long skippedCount =
         cursor.lacksEarlierEpochs()
@@ -102,11 +86,6 @@ public final class InboxReader {
     return start;
   }
 
-  private void bindDevice(JsonNode page) throws IOException, InterruptedException {
-    cursor.bindDevice(page.path("program_id").asText(), page.path("device_id").asText());
-    handler.startReading();
-  }
-
   private JsonNode readPage(InboxCursor.Position after, int limit, int waitSeconds)
       throws IOException {
     JsonNode page =
@@ -120,27 +99,25 @@ public final class InboxReader {
                 + limit
                 + "&wait_s="
                 + waitSeconds);
-    cursor.requireDevice(page.path("program_id").asText(), page.path("device_id").asText());
+    cursor.requireDevice(page);
     return page;
   }
 
-  /** A forwarder gets every repair, since the device waits for its mark. */
   private Page findRepairs(JsonNode listing) throws IOException {
     Set<Long> repairIndexes = new HashSet<>();
     for (JsonNode entry : listing.path("entries")) {
-      if (!(handler instanceof Forwarder)
-          && entry.has("accepted_from")
+      if (entry.has("accepted_from")
           && entry.path("kind").asText().equals("message")
-          && isEntryDamaged(entry.path("accepted_from").asLong())) {
+          && lacksBody(entry.path("accepted_from").asLong())) {
         repairIndexes.add(entry.path("index").asLong());
       }
     }
     return new Page(listing, repairIndexes);
   }
 
-  private boolean isEntryDamaged(long index) throws IOException {
+  private boolean lacksBody(long index) throws IOException {
     try {
-      return isDamaged(client.getJson("/v1/inbox/" + index));
+      return lacksBody(client.getJson("/v1/inbox/" + index));
     } catch (ApiException e) {
       if (e.getStatus() != HttpStatus.SC_NOT_FOUND) {
         throw e;
@@ -149,20 +126,20 @@ public final class InboxReader {
     }
   }
 
-  private static boolean isDamaged(JsonNode entry) {
-    return entry.path("reason").asText().equals("damaged");
+  private static boolean lacksBody(JsonNode entry) {
+    return Post.isDamaged(entry) || entry.path("kind").asText().equals("quarantined");
   }
 
-  /** The device appends a repaired note if any client has read its gap, so this one may have it. */
+  /** The device appends a repaired or accepted note again, although this reader may have it. */
   private void handleNewEntry(JsonNode entry, Set<Long> repairIndexes)
       throws IOException, InterruptedException {
     long index = entry.path("index").asLong();
-    if (isDamaged(entry) || entry.path("kind").asText().equals("quarantined")) {
+    if (lacksBody(entry)) {
       cursor.addMissingBody(index);
     }
     if (!repairIndexes.contains(index)
         || !cursor.wasBodyHandled(entry.path("accepted_from").asLong())) {
-      handler.handleEntry(cursor.addDeviceFields(entry));
+      handler.handleEntry(cursor.getOwner().addDeviceFields(entry));
     }
   }
 
@@ -183,9 +160,6 @@ public final class InboxReader {
       }
     } finally {
       cursor.savePosition();
-    }
-    if (!page.path("entries").isEmpty()) {
-      handler.finishPage();
     }
   }
 }

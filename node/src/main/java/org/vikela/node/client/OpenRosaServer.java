@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -22,7 +23,7 @@ import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
 import org.apache.hc.core5.http.message.BasicNameValuePair;
 import org.vikela.core.message.api.NoteContent;
-import org.vikela.node.client.RecordsSystem.AttachedFile;
+import org.vikela.runtime.odk.AnswerReader;
 import org.vikela.runtime.odk.Xml;
 import org.w3c.dom.Element;
 import org.xml.sax.SAXException;
@@ -31,36 +32,46 @@ import org.xml.sax.SAXException;
  * Submits forms to an OpenRosa server. The server recognizes a repeat by its instanceID, and adds
  * the repeat's files to the submission, which is how a late attachment follows.
  */
-public final class OpenRosaServer implements RecordsSystem {
+public final class OpenRosaServer extends RecordsSystem {
   private static final String SUBMISSION_PATH = "submission";
   private static final Pattern MEDIA_TYPE = Pattern.compile("[\\w.+-]+/[\\w.+-]+");
 
-  private final RecordsClient client;
   private boolean probed;
 
   /** Uses the client's URL as ODK Collect uses its server URL. */
   public OpenRosaServer(RecordsClient client) {
-    this.client = client;
+    super(client);
   }
 
   static boolean isSubmission(JsonNode entry) {
     return NoteContent.isSubmissionType(entry.path("content_type").asText());
   }
 
-  /** OpenRosa cannot mark a submission as retracted, so the server does not get such a one. */
-  @Override
-  public boolean supportsEntry(JsonNode entry) {
-    return isSubmission(entry) && !entry.has("retracted_by") && hasInstanceId(entry);
+  /** Returns whether {@code entry} is a submission that a server can tell from others. */
+  static boolean hasInstanceId(JsonNode entry) {
+    return isSubmission(entry) && SubmissionIds.hasInstanceId(decodeDocument(entry));
+  }
+
+  /** Returns the content key of the form of {@code entry}, or "" unless it is a submission. */
+  static String findFormKey(JsonNode entry) {
+    return isSubmission(entry) ? AnswerReader.findContentKey(decodeDocument(entry)).orElse("") : "";
   }
 
   @Override
-  public boolean sendEntry(JsonNode entry, List<AttachedFile> files) throws IOException {
+  boolean takesOnlySubmissions() {
+    return true;
+  }
+
+  @Override
+  boolean sendRequest(Request request) throws IOException {
+    List<AttachedFile> files = request.files();
     try {
-      postSubmission(entry, files);
+      postVersions(request, files);
       return true;
     } catch (IOException e) {
       if (files.isEmpty()
-          || EntrySender.isOutage(e)
+          || request.post().type() == Post.Type.ATTACHMENT
+          || HttpFailures.isOutage(e)
           || (e instanceof ApiException answer
               && !answer.isTransient()
               && !answer.isContentRefused())) {
@@ -68,7 +79,7 @@ public final class OpenRosaServer implements RecordsSystem {
       }
       // A file that the server refuses must not keep the form from it.
       try {
-        postSubmission(entry, List.of());
+        postVersions(request, List.of());
       } catch (IOException secondFailure) {
         secondFailure.addSuppressed(e);
         throw secondFailure;
@@ -77,23 +88,11 @@ public final class OpenRosaServer implements RecordsSystem {
     }
   }
 
-  @Override
-  public void sendAttachment(JsonNode entry, AttachedFile file) throws IOException {
-    negotiateAuthentication();
-    postSubmission(entry, List.of(file));
-  }
-
-  @Override
-  public int readHeadStatus() throws IOException {
-    negotiateAuthentication();
-    return client.executeRequest(createRequest("HEAD", SUBMISSION_PATH).build()).getStatus();
-  }
-
   /**
    * ODK Central answers alike for a wrong URL or password, and for an unknown or forbidden form.
    */
   @Override
-  public boolean isEntryRefused(JsonNode entry, ApiException refusal) throws IOException {
+  boolean isEntryRefused(JsonNode entry, ApiException refusal) throws IOException {
     return switch (refusal.getStatus()) {
       case HttpStatus.SC_NOT_FOUND, HttpStatus.SC_METHOD_NOT_ALLOWED ->
           queryServer("HEAD", SUBMISSION_PATH).getStatus() == HttpStatus.SC_NO_CONTENT;
@@ -102,14 +101,9 @@ public final class OpenRosaServer implements RecordsSystem {
     };
   }
 
-  @Override
-  public void close() throws IOException {
-    client.close();
-  }
-
   /** If only HEAD fails, a POST without a body reveals the authentication scheme. */
   @Override
-  public void negotiateAuthentication() throws IOException {
+  void negotiateAuthentication() throws IOException {
     if (probed || probeWithHead()) {
       return;
     }
@@ -143,7 +137,7 @@ public final class OpenRosaServer implements RecordsSystem {
   private static void rethrowUnlessRequestSpecific(IOException failure) throws IOException {
     if (failure instanceof ApiException answer
         ? !answer.isTransient() || !answer.getRetryDelay().isZero()
-        : EntrySender.isOutage(failure)) {
+        : HttpFailures.isOutage(failure)) {
       throw failure;
     }
   }
@@ -152,17 +146,40 @@ public final class OpenRosaServer implements RecordsSystem {
     return client.negotiateAuthentication(createRequest(method, SUBMISSION_PATH).build());
   }
 
-  private void postSubmission(JsonNode entry, List<AttachedFile> files) throws IOException {
+  /**
+   * A server refuses a correction of a version that it lacks: ODK Central with 404, and KoboToolbox
+   * with 400. The correction then replaces the latest version that the server has, or none.
+   */
+  private void postVersions(Request request, List<AttachedFile> files) throws IOException {
+    JsonNode entry = request.post().entry();
+    Iterator<byte[]> documents =
+        SubmissionIds.listVariants(
+                decodeDocument(entry),
+                request.replacedEntries().stream().map(OpenRosaServer::decodeDocument).toList())
+            .iterator();
+    while (true) {
+      try {
+        postSubmission(entry, documents.next(), files);
+        return;
+      } catch (ApiException e) {
+        if (!documents.hasNext()
+            || (e.getStatus() != HttpStatus.SC_NOT_FOUND
+                && e.getStatus() != HttpStatus.SC_BAD_REQUEST)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void postSubmission(JsonNode entry, byte[] document, List<AttachedFile> files)
+      throws IOException {
     MultipartEntityBuilder parts =
         MultipartEntityBuilder.create()
             .setMode(HttpMultipartMode.LEGACY)
             .setCharset(UTF_8)
             .setBoundary(UUID.randomUUID().toString())
             .addBinaryBody(
-                "xml_submission_file",
-                decodeDocument(entry),
-                ContentType.create("text/xml"),
-                "submission.xml");
+                "xml_submission_file", document, ContentType.create("text/xml"), "submission.xml");
     for (AttachedFile file : files) {
       parts.addPart(createFilePart(file));
     }
@@ -201,15 +218,6 @@ public final class OpenRosaServer implements RecordsSystem {
         .build();
   }
 
-  private static boolean hasInstanceId(JsonNode entry) {
-    try {
-      return Xml.listDescendants(Xml.parseRoot(decodeDocument(entry)), "meta").stream()
-          .anyMatch(meta -> !Xml.listDescendants(meta, "instanceID").isEmpty());
-    } catch (SAXException notXml) {
-      return false;
-    }
-  }
-
   /** A list proves the credentials even if it is empty, as ODK Central omits closing forms. */
   private boolean allowsOnlyOtherForms(JsonNode entry) throws IOException {
     ServerAnswer answer = queryServer("GET", "formList");
@@ -245,6 +253,6 @@ public final class OpenRosaServer implements RecordsSystem {
   }
 
   private static byte[] decodeDocument(JsonNode entry) {
-    return Base64.getDecoder().decode(entry.path("body_base64").asText());
+    return Base64.getDecoder().decode(entry.path("body_base64").asText(""));
   }
 }

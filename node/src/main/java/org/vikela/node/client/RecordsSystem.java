@@ -1,36 +1,56 @@
 package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server to which inbox entries are forwarded. Sending anything twice must be harmless. A method
  * throws {@link ApiException} if the server answers with an error.
  */
-public interface RecordsSystem extends Closeable {
+public abstract sealed class RecordsSystem implements Closeable permits OpenRosaServer, Webhook {
   /** An attachment that has arrived whole. */
   record AttachedFile(String name, String contentType, byte[] content) {}
 
-  /** Returns whether this kind of server takes {@code entry}, which is a message or a gap. */
-  boolean supportsEntry(JsonNode entry);
+  /**
+   * A post with all that its request needs.
+   *
+   * @param localFields the {@link Webhook#selectLocalFields} of its first attempt
+   * @param files the file of an attachment's post, or those that a submission takes along
+   * @param replacedEntries the submissions that this one corrects, latest first
+   */
+  record Request(
+      Post post,
+      @Nullable ObjectNode localFields,
+      List<AttachedFile> files,
+      List<JsonNode> replacedEntries) {}
 
-  /** Learns the authentication scheme, and saves nothing. Must precede each {@link #sendEntry}. */
-  default void negotiateAuthentication() throws IOException {}
+  final RecordsClient client;
 
-  /** Sends {@code entry}, and returns whether the same request carried {@code files}. */
-  boolean sendEntry(JsonNode entry, List<AttachedFile> files) throws IOException;
+  RecordsSystem(RecordsClient client) {
+    this.client = client;
+  }
 
-  /** Sends an attachment of {@code entry}, which has been sent. */
-  void sendAttachment(JsonNode entry, AttachedFile file) throws IOException;
+  /** Returns whether the server takes ODK submissions with their files, and nothing else. */
+  abstract boolean takesOnlySubmissions();
 
-  /** Returns the status of a HEAD request, which saves nothing. */
-  int readHeadStatus() throws IOException;
+  /** Learns the authentication scheme, and saves nothing. Must precede {@link #sendRequest}. */
+  abstract void negotiateAuthentication() throws IOException;
+
+  /** Sends {@code request}, and returns whether the server has got its files too. */
+  abstract boolean sendRequest(Request request) throws IOException;
 
   /**
    * Returns whether a {@code refusal} that is not transient concerns {@code entry} alone, and not
    * the URL or the credentials.
    */
-  boolean isEntryRefused(JsonNode entry, ApiException refusal) throws IOException;
+  abstract boolean isEntryRefused(JsonNode entry, ApiException refusal) throws IOException;
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+  }
 }

@@ -26,9 +26,7 @@ public record Retrier(Duration firstDelay, Consumer<String> log) {
   /** Returns the first success, or throws the first {@link ApiException} that is not transient. */
   <T> T runUntilSuccess(String name, Operation<T> operation)
       throws IOException, InterruptedException {
-    for (long delayMillis = firstDelay.toMillis();
-        ;
-        delayMillis = Math.min(MAX_DELAY_MILLIS, 2 * delayMillis)) {
+    for (int retryCount = 0; ; retryCount++) {
       try {
         return operation.run();
       } catch (PermanentException e) {
@@ -37,12 +35,20 @@ public record Retrier(Duration firstDelay, Consumer<String> log) {
         if (e instanceof ApiException refusal && !refusal.isTransient()) {
           throw new PermanentException(name + " failed: " + e.getMessage(), e);
         }
-        long requestedMillis = e instanceof ApiException busy ? busy.getRetryDelay().toMillis() : 0;
-        long waitMillis =
-            Math.max(delayMillis, Math.min(MAX_REQUESTED_DELAY_MILLIS, requestedMillis));
+        long waitMillis = computeDelay(retryCount, e).toMillis();
         log.accept(name + " failed: " + e.getMessage() + "; retrying in " + waitMillis + " ms");
         Thread.sleep(waitMillis);
       }
     }
+  }
+
+  /** Returns the delay after {@code failure}, which follows {@code retryCount} other failures. */
+  Duration computeDelay(int retryCount, IOException failure) {
+    long backoffMillis =
+        (long) Math.min(MAX_DELAY_MILLIS, Math.scalb((double) firstDelay.toMillis(), retryCount));
+    long requestedMillis =
+        failure instanceof ApiException busy ? busy.getRetryDelay().toMillis() : 0;
+    return Duration.ofMillis(
+        Math.max(backoffMillis, Math.min(MAX_REQUESTED_DELAY_MILLIS, requestedMillis)));
   }
 }

@@ -9,24 +9,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.time.Duration;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.api.NoteRequest;
-import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.Reply;
@@ -38,13 +32,12 @@ import org.vikela.runtime.http.Json;
 /** Forwards an inbox of three notes while the receiver or the device fails. */
 class ForwarderFailureTest {
   /** Later requests get 401, which ends a forwarder that would retry without limit. */
-  private static final int MAX_REQUEST_COUNT = 14;
+  private static final int MAX_REQUEST_COUNT = 30;
 
   @RegisterExtension final TestProgram program = new TestProgram();
   @RegisterExtension final MockServer server = new MockServer();
   @RegisterExtension final MockServer deviceProxy = new MockServer();
-  private final List<Integer> acceptedSequences = new CopyOnWriteArrayList<>();
-  private volatile Supplier<Answer> headAnswer = () -> new Answer(405);
+  private final List<Integer> acceptedIndexes = new CopyOnWriteArrayList<>();
   private TestNode amina;
   private TestNode clinic;
 
@@ -55,161 +48,104 @@ class ForwarderFailureTest {
     for (String text : List.of("one", "two", "three")) {
       amina.deliverNote("clinic", text);
     }
-    setAnswers(sequence -> new Answer(204));
+    setAnswers(index -> new Answer(204));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {500, 502})
-  void entryThatAloneFailsIsSetAside(int status) throws Exception {
-    setAnswers(sequence -> new Answer(sequence == 1 ? status : 204));
+  void entryThatAloneFailsIsSetAsideOnceAnotherSendersNoteIsAccepted(int status) throws Exception {
+    sendNoteOfAnotherSender();
+    setAnswers(index -> new Answer(index == 1 ? status : 204));
 
     forwardInbox(clinic);
 
-    assertThat(acceptedSequences).containsExactly(2, 2, 3);
+    assertThat(acceptedIndexes).containsExactly(4, 4, 4, 2, 3);
     assertThat(listValues("reason")).containsExactly("HTTP " + status);
-    assertThat(listValues("forwarded")).containsExactly("false", "true", "true");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6, 7, 8, 9, 10})
-  void outageWithStatus500SetsNothingAside(int failureCount) throws Exception {
-    setAnswers(sequence -> new Answer(countPosts() <= failureCount ? 500 : 204));
-
-    forwardInbox(clinic);
-
-    assertThat(acceptedSequences).containsExactlyInAnyOrder(1, 2, 3);
-    assertThat(listValues("forwarded")).containsOnly("true");
+    assertThat(listValues("forwarded")).containsExactly("false", "true", "true", "true");
   }
 
   @Test
-  void outageThatIsInterruptedForOneProbeSetsNothingAside() throws Exception {
-    setAnswers(sequence -> new Answer(countPosts() == 6 || countPosts() > 10 ? 204 : 502));
+  void failingEntryThatAPersonSetsAsideReleasesItsSendersLaterNotes() throws Exception {
+    setAnswers(index -> new Answer(index == 1 ? 500 : 204));
+    assertThatThrownBy(() -> forwardInbox(clinic)).hasMessageContaining("401");
+    assertThat(acceptedIndexes).isEmpty();
+    server.calls.clear();
 
+    clinic.callApi(
+        "PATCH", "/v1/inbox/1", "{\"set_aside\": {\"reason\": \"Skipped\"}}".getBytes(UTF_8));
     forwardInbox(clinic);
 
-    assertThat(listValues("forwarded")).containsOnly("true");
+    assertThat(acceptedIndexes).containsExactly(2, 3);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {502, 504})
-  void gatewayOutageThatEndsAfterAProbeKeepsTheOrder(int status) throws Exception {
-    setAnswers(sequence -> new Answer(countPosts() <= 6 ? status : 204));
+  @ValueSource(ints = {500, 502, 503, 504})
+  void outageOfAnyLengthKeepsTheOrderAndSetsNothingAside(int status) throws Exception {
+    sendNoteOfAnotherSender();
+    for (int length = 1; length <= MAX_REQUEST_COUNT - 4; length++) {
+      int failureCount = length;
+      server.calls.clear();
+      acceptedIndexes.clear();
+      Files.deleteIfExists(program.getDirectory().resolve("cursor"));
+      setAnswers(index -> new Answer(server.calls.size() <= failureCount ? status : 204));
 
-    forwardInbox(clinic);
+      forwardInbox(clinic);
 
-    assertThat(acceptedSequences).containsExactly(1, 2, 3);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"504, 4", "504, 5", "504, 6", "504, 7", "502, 8", "500, 9", "500, 10"})
-  void gatewayOutageThatEndsJustBeforeAProbeKeepsTheOrder(int status, int failureCount)
-      throws Exception {
-    Supplier<Answer> answer = () -> new Answer(server.calls.size() <= failureCount ? status : 204);
-    headAnswer = answer;
-    setAnswers(sequence -> answer.get());
-
-    forwardInbox(clinic);
-
-    assertThat(acceptedSequences).containsExactly(1, 2, 3);
-  }
-
-  @Test
-  void entryThatAloneFailsIsSetAsideIfEveryHeadRequestFails() throws Exception {
-    server.responder =
-        call -> {
-          int status = Json.MAPPER.readTree(call.body()).path("sequence").asInt() > 1 ? 204 : 500;
-          return new Answer(server.calls.size() > 50 ? 401 : status);
-        };
-
-    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
-      InboxCursor cursor = new InboxCursor(null, 0);
-      Retrier retrier = new Retrier(Duration.ZERO, line -> {});
-      new InboxReader(
-              clinic.client(),
-              cursor,
-              new Forwarder(clinic.client(), webhook, cursor, retrier, entry -> {}))
-          .readAvailable();
+      assertThat(acceptedIndexes).hasSize(4).containsSubsequence(1, 2, 3);
+      assertThat(listValues("reason")).isEmpty();
     }
-
-    assertThat(listValues("forwarded")).containsExactly("false", "true", "true");
   }
 
-  @Test
-  @ExpectedToFail(message = "order of accepted entries")
-  void outageOfOnlyPostsThatEndsJustBeforeAProbeKeepsTheOrder() throws Exception {
-    setAnswers(sequence -> new Answer(countPosts() <= 5 ? 504 : 204));
+  @ParameterizedTest
+  @ValueSource(ints = {15, 16})
+  void outageThatIsInterruptedForOnePostSetsNothingAside(int lastFailedCall) throws Exception {
+    sendNoteOfAnotherSender();
+    setAnswers(
+        index ->
+            new Answer(
+                (index == 4 && acceptedIndexes.isEmpty()) || server.calls.size() > lastFailedCall
+                    ? 204
+                    : 502));
 
     forwardInbox(clinic);
 
-    assertThat(acceptedSequences).as("order of accepted entries").containsExactly(1, 2, 3);
-  }
-
-  @Test
-  void positionIsReportedToADeviceThatRefusesOnlySubmissions() throws Exception {
-    TestNode device = interceptCalls(call -> call.body().contains("only_submissions"), 400);
-
-    try (RecordsSystem system = new OpenRosaServer(server.createClient("", "/"))) {
-      MockServer.createForwarder(device, program.getDirectory().resolve("cursor"), system)
-          .readAvailable();
-    }
-
-    assertThat(deviceProxy.calls).anyMatch(call -> call.body().endsWith("\"after\":3}"));
-  }
-
-  @Test
-  void outageWithStatus503KeepsTheOrder() throws Exception {
-    setAnswers(sequence -> new Answer(countPosts() <= 8 ? 503 : 204));
-
-    forwardInbox(clinic);
-
-    assertThat(acceptedSequences).containsExactly(1, 2, 3);
+    assertThat(acceptedIndexes).startsWith(4).endsWith(1, 2, 3);
+    assertThat(listValues("forwarded")).containsOnly("true");
   }
 
   @Test
   void successWithAnUnknownContentEncodingIsNotRetried() throws Exception {
-    setAnswers(sequence -> new Answer(200, Map.of("Content-Encoding", "UTF-8"), "ok"));
+    setAnswers(index -> new Answer(200, Map.of("Content-Encoding", "UTF-8"), "ok"));
 
     forwardInbox(clinic);
 
-    assertThat(acceptedSequences).containsExactly(1, 2, 3);
+    assertThat(acceptedIndexes).containsExactly(1, 2, 3);
   }
 
   @Test
   void refusedEntryIsPostedAgainWhenTheDeviceHasLostItsMark() throws Exception {
-    setAnswers(sequence -> new Answer(sequence == 1 ? 422 : 204));
+    setAnswers(index -> new Answer(index == 1 ? 422 : 204));
     // Marks that are acknowledged and not stored leave the state of a restored device.
     forwardInbox(interceptCalls(call -> call.body().contains("set_aside"), 200));
-    setAnswers(sequence -> new Answer(204));
+    setAnswers(index -> new Answer(204));
 
     forwardInbox(clinic);
     forwardInbox(clinic);
 
-    assertThat(acceptedSequences).containsExactly(2, 3, 1);
+    assertThat(acceptedIndexes).containsExactly(2, 3, 1);
   }
 
   @Test
   void fullDeviceBlocksNothingAndGetsItsMarksLater() throws Exception {
-    setAnswers(sequence -> new Answer(sequence == 1 ? 422 : 204));
+    setAnswers(index -> new Answer(index == 1 ? 422 : 204));
 
     forwardInbox(interceptCalls(call -> call.method().equals("POST"), 507));
-    assertThat(acceptedSequences).containsExactly(2, 3);
+    assertThat(acceptedIndexes).containsExactly(2, 3);
     forwardInbox(clinic);
 
-    assertThat(server.calls).hasSize(3);
+    assertThat(acceptedIndexes).containsExactly(2, 3);
     assertThat(listValues("reason")).containsExactly("HTTP 422");
     assertThat(listValues("forwarded")).containsExactly("false", "true", "true");
-  }
-
-  @Test
-  void unreadableFormDoesNotEndTheForwarder() throws Exception {
-    byte[] document = "<data id='referral'/>".getBytes(UTF_8);
-    amina.sendNote(
-        new NoteRequest("clinic", document, Priority.URGENT, Micros.DAY, "text/xml", null));
-    amina.deliverNote("clinic", "five");
-
-    forwardInbox(interceptCalls(call -> call.path().endsWith("/answers"), 409));
-
-    assertThat(acceptedSequences).containsExactly(1, 2, 3, 4, 5);
   }
 
   @Test
@@ -237,21 +173,20 @@ class ForwarderFailureTest {
     }
   }
 
-  private long countPosts() {
-    return server.calls.stream().filter(call -> call.method().equals("POST")).count();
+  private void sendNoteOfAnotherSender() throws IOException {
+    program.startNode("juma", clinic).deliverNote("clinic", "four");
   }
 
-  private void setAnswers(IntFunction<Answer> answerBySequence) {
+  private void setAnswers(IntFunction<Answer> answerByIndex) {
     server.responder =
         call -> {
-          if (call.method().equals("HEAD")) {
-            return headAnswer.get();
-          }
-          int sequence = Json.MAPPER.readTree(call.body()).path("sequence").asInt();
+          int index = Json.MAPPER.readTree(call.body()).path("index").asInt();
           Answer answer =
-              countPosts() > MAX_REQUEST_COUNT ? new Answer(401) : answerBySequence.apply(sequence);
+              server.calls.size() > MAX_REQUEST_COUNT
+                  ? new Answer(401)
+                  : answerByIndex.apply(index);
           if (answer.status() < 300) {
-            acceptedSequences.add(sequence);
+            acceptedIndexes.add(index);
           }
           return answer;
         };
@@ -287,9 +222,7 @@ class ForwarderFailureTest {
   }
 
   private void forwardInbox(TestNode node) throws Exception {
-    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
-      MockServer.createForwarder(node, program.getDirectory().resolve("cursor"), webhook)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        node, program.getDirectory().resolve("cursor"), new Webhook(server.createClient("", "/")));
   }
 }

@@ -82,16 +82,17 @@ class ForwarderFollowUpTest {
   }
 
   @Test
-  void entryThatAnotherSystemRefusedIsMarkedAndRepeatedUnchanged() throws Exception {
+  void entryThatAnotherSystemRefusedIsMarkedAndPostedOnceToEach() throws Exception {
     deliverSubmission();
     forwardInbox("refusing.cursor", 422);
 
     forwardInbox("cursor", 204);
     assertThat(clinic.client().getJson("/v1/inbox/1").path("forwarded").asBoolean()).isTrue();
     clinic.client().postAction("/v1/inbox/1/accept");
-    forwardInbox("cursor", 204);
 
-    assertThat(server.calls.get(2).body()).isEqualTo(server.calls.get(1).body());
+    assertThat(forwardInbox("cursor", 204)).isEmpty();
+    assertThat(forwardInbox("refusing.cursor", 204)).containsExactly("message");
+    assertThat(server.calls.get(2).body()).isEqualTo(server.calls.get(0).body());
   }
 
   @Test
@@ -137,7 +138,7 @@ class ForwarderFollowUpTest {
   void submissionThatIsSetAsideGetsAWithdrawalFromDuringItsRetries(int noticeStatus)
       throws Exception {
     String formPath = deliverSubmission();
-    amina.deliverNote("clinic", "later");
+    program.startNode("juma", clinic).deliverNote("clinic", "later");
     server.responder =
         call -> {
           if (server.calls.size() == 1) {
@@ -147,10 +148,10 @@ class ForwarderFollowUpTest {
           return new Answer(call.body().contains("form_withdrawal") ? noticeStatus : entryStatus);
         };
 
-    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
-      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), webhook)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        clinic,
+        program.getDirectory().resolve("cursor"),
+        new Webhook(server.createClient("", "/")));
 
     assertThat(server.calls).anyMatch(call -> call.body().contains("form_withdrawal"));
     assertThat(forwardInbox("cursor", 204).contains("form_withdrawal"))
@@ -264,10 +265,10 @@ class ForwarderFollowUpTest {
   }
 
   private void forwardSubmissions(String userInfo) throws Exception {
-    try (OpenRosaServer system = new OpenRosaServer(server.createClient(userInfo, ""))) {
-      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        clinic,
+        program.getDirectory().resolve("cursor"),
+        new OpenRosaServer(server.createClient(userInfo, "")));
   }
 
   private void assertFormIsPostedDespiteFailingHead(String userInfo) throws Exception {
@@ -349,7 +350,7 @@ class ForwarderFollowUpTest {
     assertThatThrownBy(() -> forwardInbox("cursor", statusByKind)).hasMessageContaining("301");
 
     assertThat(server.calls).filteredOn(call -> call.body().contains(lastId)).hasSize(1);
-    assertThat(forwardInbox("cursor", 204)).filteredOn("form_withdrawal"::equals).hasSize(3);
+    assertThat(forwardInbox("cursor", 204)).filteredOn("form_withdrawal"::equals).hasSize(2);
   }
 
   private void setGapAside() throws Exception {
@@ -388,10 +389,10 @@ class ForwarderFollowUpTest {
           kinds.add(Json.MAPPER.readTree(call.body()).path("kind").asText());
           return new Answer(statusByKind.applyAsInt(kinds.get(kinds.size() - 1)));
         };
-    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
-      MockServer.createForwarder(clinic, program.getDirectory().resolve(cursorName), webhook)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        clinic,
+        program.getDirectory().resolve(cursorName),
+        new Webhook(server.createClient("", "/")));
     return kinds;
   }
 }

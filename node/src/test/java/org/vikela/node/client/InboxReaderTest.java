@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -63,11 +62,10 @@ class InboxReaderTest {
   @Test
   void retriesWithOneKeyAndSkipsNothingAfterAWrongPassword() throws Exception {
     failureStatuses.addAll(List.of(503, 429, 204, 401));
-    assertThatThrownBy(() -> createReader(clinic).readAvailable())
-        .hasMessageContainingAll("entry 2", "401");
+    assertThatThrownBy(() -> forwardInbox(clinic)).hasMessageContainingAll("entry 2", "401");
 
-    createReader(clinic).readAvailable();
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("one", "two");
     assertThat(attemptKeys).map(attemptKeys::indexOf).containsExactly(0, 0, 0, 3, 3);
@@ -78,7 +76,9 @@ class InboxReaderTest {
     ExecutorService executor = Executors.newSingleThreadExecutor(new DaemonThreads("follower"));
     executor.submit(
         () -> {
-          createReader(clinic).followInbox(retrier, () -> {});
+          try (Forwarder forwarder = createForwarder(0)) {
+            forwarder.followInbox(() -> {});
+          }
           return null;
         });
     try {
@@ -94,14 +94,14 @@ class InboxReaderTest {
 
   @Test
   void forwardsEntriesThatReuseIndexesAfterAWipe() throws Exception {
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     clinic.stopNode();
     program.getDataDirectory("clinic").deleteStore();
     String readdressedId = amina.sendNote("clinic", "three");
     clinic = program.startNode("clinic", amina);
     amina.waitForState("/v1/messages/" + readdressedId, "delivered");
 
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("one", "two", "three");
   }
@@ -116,7 +116,7 @@ class InboxReaderTest {
     clinic = program.startNode("clinic", amina);
     amina.waitForState("/v1/messages/" + readdressedId, "delivered");
 
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("three");
   }
@@ -125,11 +125,11 @@ class InboxReaderTest {
   void deletedNoteThatARestoreBringsBackIsForwarded() throws Exception {
     backUpClinic();
     clinic.client().deleteResource("/v1/inbox/1");
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     restoreClinic();
 
-    createReader(clinic).readAvailable();
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("two", "one");
   }
@@ -138,13 +138,13 @@ class InboxReaderTest {
   void revivedNoteIsForwardedAfterAForwarderEndsDuringAnOutage() throws Exception {
     backUpClinic();
     clinic.client().deleteResource("/v1/inbox/1");
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     restoreClinic();
     failureStatuses.addAll(List.of(503, 301));
-    assertThatThrownBy(() -> createReader(clinic).readAvailable()).hasMessageContaining("301");
+    assertThatThrownBy(() -> forwardInbox(clinic)).hasMessageContaining("301");
 
-    createReader(clinic).readAvailable();
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("two", "one");
   }
@@ -153,75 +153,34 @@ class InboxReaderTest {
   void refusedAndDeletedNoteThatARestoreRevivesIsForwarded() throws Exception {
     backUpClinic();
     failureStatuses.add(422);
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     clinic.client().deleteResource("/v1/inbox/1");
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     restoreClinic();
 
-    createReader(clinic).readAvailable();
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("two", "one");
   }
 
   @Test
-  void incompleteAndDeletedNoteThatARestoreRevivesIsForwardedAgain() throws Exception {
-    amina.stopNode();
-    NoteRequest request =
-        NoteRequest.of("clinic", "three".getBytes(UTF_8), Priority.URGENT)
-            .withAttachments(
-                List.of(Attachment.of("a.jpg", "image/jpeg", new byte[1]).withSuccessor()));
-    program
-        .startNode("juma", clinic)
-        .node()
-        .getEndpoint()
-        .device()
-        .call(services -> services.messages().send(request));
-    clinic.waitForValue("/v1/inbox/3", "/attachments/0/state", "complete");
-    backUpClinic();
-    createReader(clinic).readAvailable();
-    clinic.client().deleteResource("/v1/inbox/3");
-    createReader(clinic).readAvailable();
-    restoreClinic();
-
-    createReader(clinic).readAvailable();
-    createReader(clinic).readAvailable();
-
-    assertThat(acceptedTexts).filteredOn("three"::equals).hasSize(2);
-  }
-
-  @Test
-  void cursorWithoutFollowUpFieldsResumes() throws Exception {
-    createReader(clinic).readAvailable();
-    Path file = program.getDirectory().resolve("cursor");
-    ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(file.toFile());
-    stored.retain("id", "program_id", "device_id", "position", "indexes_by_epoch", "incomplete");
-    Files.writeString(file, stored.toString());
-    amina.deliverNote("clinic", "three");
-
-    createReader(clinic).readAvailable();
-
-    assertThat(acceptedTexts).containsExactly("one", "two", "three");
-  }
-
-  @Test
   void refusesTheCursorOfAnotherDevice() throws Exception {
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
-    assertThatThrownBy(() -> createReader(amina).readAvailable())
-        .hasMessageContaining("cursor of device 'clinic'");
+    assertThatThrownBy(() -> forwardInbox(amina)).hasMessageContaining("cursor of device 'clinic'");
   }
 
   @Test
   void anotherProgrammeWithTheSameIdsNeedsItsOwnCursorAndHasItsOwnKeys() throws Exception {
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     TestNode otherClinic = otherProgram.startNode("clinic");
     otherProgram.startNode("amina", otherClinic).deliverNote("clinic", "real");
 
-    assertThatThrownBy(() -> createReader(otherClinic).readAvailable())
+    assertThatThrownBy(() -> forwardInbox(otherClinic))
         .hasMessageContaining("use a new cursor file");
     Files.delete(program.getDirectory().resolve("cursor"));
-    createReader(otherClinic).readAvailable();
+    forwardInbox(otherClinic);
 
     assertThat(acceptedTexts).containsExactly("one", "two", "real");
     assertThat(attemptKeys).doesNotHaveDuplicates();
@@ -231,8 +190,8 @@ class InboxReaderTest {
   void oldCursorOfAnotherProgrammeSkipsNothing() throws Exception {
     Files.writeString(program.getDirectory().resolve("cursor"), "2 1 clinic\n");
 
-    createReader(clinic).readAvailable();
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("one", "two");
   }
@@ -241,20 +200,21 @@ class InboxReaderTest {
   void refusesAFileThatIsNoCursor() throws Exception {
     for (String content : List.of("", "null", "{}", "[1]", "2 clinic")) {
       Files.writeString(program.getDirectory().resolve("cursor"), content);
-      assertThatThrownBy(() -> createReader(clinic)).hasMessageContaining("is not an inbox cursor");
+      assertThatThrownBy(() -> forwardInbox(clinic)).hasMessageContaining("is not an inbox cursor");
     }
   }
 
   @Test
   void forwardsAQuarantinedNoteOnlyOnceItIsAccepted() throws Exception {
+    forwardInbox(clinic);
     clinic.stopNode();
     clinic = program.deliverFromRevokedHandset(amina, "suspect");
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     assertThat(acceptedTexts).containsExactly("one", "two");
 
     clinic.client().postAction("/v1/inbox/3/accept");
     clinic.client().postAction("/v1/inbox/3/accept");
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("one", "two", "suspect");
     assertThat(clinic.callApi("POST", "/v1/inbox/1/accept").getStatus()).isEqualTo(409);
@@ -263,14 +223,33 @@ class InboxReaderTest {
   }
 
   @Test
+  void readerGetsANoteOnceThatIsQuarantinedAndAcceptedAfterItWasRead() throws Exception {
+    List<Long> indexes = new ArrayList<>();
+    InboxReader reader =
+        new InboxReader(
+            clinic.client(),
+            new InboxCursor(null, 0),
+            entry -> indexes.add(entry.path("index").asLong()));
+    reader.readAvailable();
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    // The device appends an accepted note again only if a client has listed it as quarantined.
+    clinic.client().getJson("/v1/inbox");
+
+    assertThat(clinic.client().postAction("/v1/inbox/1/accept").path("index").asInt()).isEqualTo(3);
+    reader.readAvailable();
+
+    assertThat(indexes).containsExactly(1L, 2L);
+  }
+
+  @Test
   void forwardedMarksThatARestoreErasedAreSetAgain() throws Exception {
     backUpClinic();
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
     assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
         .containsExactly("true", "true");
     restoreClinic();
 
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
         .as("forwarded marks after a restore")
@@ -280,13 +259,12 @@ class InboxReaderTest {
   @Test
   void restoreMarksNoEntryThatWasSkipped() throws Exception {
     backUpClinic();
-    InboxCursor cursor = new InboxCursor(program.getDirectory().resolve("cursor"), 1);
-    Webhook webhook = new Webhook(receiver.createClient("", "/"));
-    Forwarder forwarder = new Forwarder(clinic.client(), webhook, cursor, retrier, entry -> {});
-    new InboxReader(clinic.client(), cursor, forwarder).readAvailable();
+    try (Forwarder forwarder = createForwarder(1)) {
+      forwarder.forwardAvailable();
+    }
     restoreClinic();
 
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(acceptedTexts).containsExactly("two");
     assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
@@ -294,16 +272,15 @@ class InboxReaderTest {
   }
 
   @Test
-  void retryOfAnEntryThatWasPostedAfterARestoreHasTheSamePayload() throws Exception {
+  void retryOfAnEntryThatWasRefusedAfterARestoreHasTheSamePayload() throws Exception {
     backUpClinic();
     clinic.sendNote("amina", "after the backup");
     restoreClinic();
-    createReader(clinic).readAvailable();
-    clinic.callApi(
-        "PATCH", "/v1/inbox/1", "{\"set_aside\": {\"reason\": \"400\"}}".getBytes(UTF_8));
+    failureStatuses.add(422);
+    forwardInbox(clinic);
     clinic.client().postAction("/v1/inbox/1/accept");
 
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(receiver.calls.get(0).body())
         .contains("\"recovered\":true")
@@ -311,8 +288,8 @@ class InboxReaderTest {
   }
 
   @Test
-  void entryWithAReusedIndexIsProbedAndInheritsNoMark() throws Exception {
-    createReader(clinic).readAvailable();
+  void entryWithAReusedIndexInheritsNoMark() throws Exception {
+    forwardInbox(clinic);
     program.stopNodes();
     clinic = program.startWipedNode("clinic");
     TestNode juma = program.startNode("juma", clinic);
@@ -325,11 +302,10 @@ class InboxReaderTest {
         call ->
             new MockServer.Answer(
                 call.body().contains(failingId)
-                    // The redirect ends a forwarder that would retry without limit.
-                    ? (receiver.calls.size() < 20 ? 500 : 301)
+                    ? 422
                     : call.body().contains("\"attachment\"") ? 413 : 204);
 
-    createReader(clinic).readAvailable();
+    forwardInbox(clinic);
 
     assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("forwarded"))
         .containsExactly("false", "false");
@@ -351,8 +327,18 @@ class InboxReaderTest {
     clinic = program.startNode("clinic");
   }
 
-  private InboxReader createReader(TestNode node) throws IOException {
-    return MockServer.createForwarder(
+  private Forwarder createForwarder(long initialIndex) throws IOException, InterruptedException {
+    return new Forwarder(
+        clinic.client(),
+        new Webhook(receiver.createClient("", "/")),
+        program.getDirectory().resolve("cursor"),
+        initialIndex,
+        retrier,
+        entry -> {});
+  }
+
+  private void forwardInbox(TestNode node) throws IOException, InterruptedException {
+    MockServer.forwardInbox(
         node,
         program.getDirectory().resolve("cursor"),
         new Webhook(receiver.createClient("", "/")));

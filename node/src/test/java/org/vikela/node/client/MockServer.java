@@ -64,23 +64,30 @@ final class MockServer implements BeforeEachCallback, AfterEachCallback {
         Map.of());
   }
 
-  /** Returns a new forwarder of the inbox of {@code node}, as a restart of the command would. */
-  static InboxReader createForwarder(TestNode node, Path cursorFile, RecordsSystem system)
-      throws IOException {
-    return createForwarder(node, cursorFile, system, line -> {});
+  /**
+   * Forwards the inbox of {@code node} as one run of the command would, and closes {@code system}.
+   */
+  static void forwardInbox(TestNode node, Path cursorFile, RecordsSystem system)
+      throws IOException, InterruptedException {
+    forwardInbox(node, cursorFile, system, line -> {});
   }
 
   /** Passes the forwarder's notices and printed entries to {@code log}. */
-  static InboxReader createForwarder(
+  static void forwardInbox(
       TestNode node, Path cursorFile, RecordsSystem system, Consumer<String> log)
-      throws IOException {
-    InboxCursor cursor = new InboxCursor(cursorFile, 0);
-    Retrier retrier = new Retrier(Duration.ofMillis(1), log);
-    return new InboxReader(
-        node.client(),
-        cursor,
-        new Forwarder(
-            node.client(), system, cursor, retrier, entry -> log.accept(entry.toString())));
+      throws IOException, InterruptedException {
+    Retrier retrier = new Retrier(Duration.ZERO, log);
+    try (system;
+        Forwarder forwarder =
+            new Forwarder(
+                node.client(),
+                system,
+                cursorFile,
+                0,
+                retrier,
+                entry -> log.accept(entry.toString()))) {
+      forwarder.forwardAvailable();
+    }
   }
 
   private void answerRequest(HttpExchange exchange) throws IOException {

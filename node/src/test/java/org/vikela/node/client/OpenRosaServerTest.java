@@ -25,7 +25,6 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.Reply;
@@ -306,7 +305,7 @@ class OpenRosaServerTest {
   }
 
   @Test
-  void retractedFormThatWasPostedJustBeforeACrashIsMarkedAsForwarded() throws Exception {
+  void retractedFormThatWasPostedJustBeforeACrashIsMarkedAsPossiblyForwarded() throws Exception {
     sendForm("referral");
     Path cursorFile = program.getDirectory().resolve("cursor");
     AtomicReference<byte[]> cursorAtCrash = new AtomicReference<>();
@@ -320,16 +319,17 @@ class OpenRosaServerTest {
     amina.client().postAction("/v1/messages/" + messageId + "/retract");
     clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
     forwardInbox(CREDENTIALS, PROJECT_PATH);
-    assertThat(listValues("forwarded")).as("marks after a known refusal").containsOnly("false");
+    assertThat(listValues("possibly_forwarded")).as("marks after a known refusal").isEmpty();
 
     Files.write(cursorFile, cursorAtCrash.get());
     forwardInbox(CREDENTIALS, PROJECT_PATH);
 
-    assertThat(listValues("forwarded")).containsExactly("true", "false");
+    assertThat(listValues("possibly_forwarded")).containsExactly("true");
+    assertThat(listValues("forwarded")).containsOnly("false");
   }
 
   @Test
-  void retractedFormWhoseAcceptanceWasLostIsMarkedAsForwarded() throws Exception {
+  void retractedFormWhoseAcceptanceWasLostIsMarkedAsPossiblyForwarded() throws Exception {
     sendForm("referral");
     String messageId = listValues("message_id").get(0);
     server.responder =
@@ -347,9 +347,9 @@ class OpenRosaServerTest {
     forwardInbox(CREDENTIALS, PROJECT_PATH);
 
     assertThat(acceptedBodies).hasSize(1);
-    assertThat(listValues("forwarded"))
+    assertThat(listValues("possibly_forwarded"))
         .as("mark after a lost answer")
-        .containsExactly("true", "false");
+        .containsExactly("true");
   }
 
   @Test
@@ -376,13 +376,11 @@ class OpenRosaServerTest {
   }
 
   @Test
-  @ExpectedToFail(message = "marks of a form that the server lacks")
   void formThatIsRetractedDuringAGatewayOutageIsNotMarked() throws Exception {
     assertUnsavedFormIsNotMarked(502);
   }
 
   @Test
-  @ExpectedToFail(message = "marks of a form that the server lacks")
   void formThatIsRetractedDuringAnOutageOfOnlyPostsIsNotMarked() throws Exception {
     assertUnsavedFormIsNotMarked(204);
   }
@@ -492,9 +490,9 @@ class OpenRosaServerTest {
   }
 
   private void forwardInbox(String userInfo, String path) throws Exception {
-    try (RecordsSystem system = new OpenRosaServer(server.createClient(userInfo, path))) {
-      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        clinic,
+        program.getDirectory().resolve("cursor"),
+        new OpenRosaServer(server.createClient(userInfo, path)));
   }
 }

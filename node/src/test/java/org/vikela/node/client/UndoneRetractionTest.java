@@ -5,19 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.MockServer.Answer;
-import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -45,52 +42,46 @@ class UndoneRetractionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void formIsPostedOnceAfterItsRetractionIsQuarantined(boolean retractionDeleted) throws Exception {
-    revokeSender();
-    // The retraction must arrive clearly after the revocation's date.
-    Thread.sleep(Duration.ofSeconds(8).toMillis());
+  @CsvSource({"reject, false, 1", "reject, true, 1", "accept, false, 0", "accept, true, 0"})
+  void formWithADisputedRetractionWaitsForTheDecision(
+      String decision, boolean retractionDeleted, long expectedPostCount) throws Exception {
+    clinic.callApi("PATCH", "/v1/inbox/1", "{\"read\": true}".getBytes(UTF_8));
     retractForm();
     assertThat(forwardInbox()).isZero();
-
-    pushRoster();
-    clinic.waitForValue("/v1/inbox/2", "/kind", "quarantined");
     if (retractionDeleted) {
       clinic.client().deleteResource("/v1/inbox/2");
     }
-
-    assertThat(forwardInbox()).isOne();
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    assertThat(clinic.client().getJson("/v1/inbox/1").has("disputed_by")).isTrue();
     assertThat(forwardInbox()).isZero();
-    clinic.waitForValue("/v1/inbox/1", "/forwarded", "true");
+
+    clinic.client().postAction("/v1/inbox/1/" + decision + "-retraction");
+
+    assertThat(forwardInbox()).isEqualTo(expectedPostCount);
+    assertThat(forwardInbox()).isZero();
+    assertThat(clinic.client().getJson("/v1/inbox/1").path("forwarded").asBoolean())
+        .isEqualTo(expectedPostCount == 1);
   }
 
   @Test
-  void formIsNotPostedAfterARestoreErasesItsRetraction() throws Exception {
+  void formIsSetAsideAfterARestoreErasesItsRetraction() throws Exception {
     eraseRetraction();
-
-    assertThat(forwardInbox()).isZero();
-    assertThat(clinic.client().getJson("/v1/inbox/1").has("set_aside")).isFalse();
-
-    revokeSender();
-    pushRoster();
-    clinic.waitForValue("/v1/inbox/1", "/sender_status", "revoked");
-    assertThat(forwardInbox()).as("posts after the revocation").isZero();
-  }
-
-  @Test
-  void formOfARevokedSenderIsSetAsideAfterARestoreErasesItsRetraction() throws Exception {
-    eraseRetraction();
-    revokeSender();
-    pushRoster();
-    clinic.waitForValue("/v1/inbox/1", "/sender_status", "revoked");
 
     assertThat(forwardInbox()).isZero();
     assertThat(forwardInbox()).isZero();
     assertThat(clinic.client().getJson("/v1/inbox/1").at("/set_aside/reason").asText())
         .contains("retraction");
 
-    clinic.client().postAction("/v1/inbox/1/accept");
+    clinic.client().postAction("/v1/inbox/1/accept?retry=true");
     assertThat(forwardInbox()).as("posts after the retry").isOne();
+    assertThat(forwardInbox()).isZero();
+  }
+
+  @Test
+  void formWhoseRetractionARestoreErasedIsNotPostedAfterItsSendersRevocation() throws Exception {
+    eraseRetraction();
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+
     assertThat(forwardInbox()).isZero();
   }
 
@@ -110,18 +101,6 @@ class UndoneRetractionTest {
     clinic = program.startNode("clinic");
   }
 
-  private void revokeSender() throws IOException {
-    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
-      directory.revokeDevices(List.of("amina"));
-    }
-  }
-
-  private void pushRoster() throws IOException {
-    clinic
-        .client()
-        .uploadFile("PUT", "/v1/roster", ProgramDirectory.getRosterFile(program.getDirectory()));
-  }
-
   private void retractForm() throws IOException {
     amina.client().postAction("/v1/messages/" + messageId + "/retract");
     clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
@@ -130,10 +109,10 @@ class UndoneRetractionTest {
   /** Returns the number of POST requests. */
   private long forwardInbox() throws Exception {
     server.calls.clear();
-    try (RecordsSystem system = new OpenRosaServer(server.createClient("", ""))) {
-      MockServer.createForwarder(clinic, program.getDirectory().resolve("cursor"), system)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        clinic,
+        program.getDirectory().resolve("cursor"),
+        new OpenRosaServer(server.createClient("", "")));
     return server.calls.stream().filter(call -> call.method().equals("POST")).count();
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +20,6 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestNode;
@@ -126,10 +124,11 @@ class WebhookTest {
     server.responder = call -> new Answer(422, Map.of(), "no patient is named Neema");
     StringBuilder log = new StringBuilder();
 
-    try (Webhook webhook = new Webhook(server.createClient("", "/in"))) {
-      MockServer.createForwarder(clinic, directory.resolve("cursor"), webhook, log::append)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        clinic,
+        directory.resolve("cursor"),
+        new Webhook(server.createClient("", "/in")),
+        log::append);
 
     assertThat(log)
         .contains("inbox entry 1 was refused", "set_aside")
@@ -266,58 +265,6 @@ class WebhookTest {
         .containsExactly(secondId, firstId, secondId + firstId);
   }
 
-  @Test
-  void repeatOfAPostOfThePreviousReleaseHasThatReleasesFields() throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    forwardInbox(clinic, "cursor");
-    Path cursorFile = program.getDirectory().resolve("cursor");
-    ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(cursorFile.toFile());
-    stored.retain("id", "program_id", "device_id", "position", "indexes_by_epoch", "incomplete");
-    Json.MAPPER.writeValue(cursorFile.toFile(), stored);
-    program.startNode("amina", clinic).deliverNote("clinic", "posted but unconfirmed");
-    server.responder = call -> new Answer(204);
-
-    forwardInbox(clinic, "cursor");
-
-    assertThat(server.calls.get(0).body())
-        .as("fields of the repeated post")
-        .contains("\"index\"", "\"sender_name\"");
-  }
-
-  @Test
-  void retryWithoutStoredFieldsHasTheFirstPayload() throws Exception {
-    verifyRetryWithoutStoredFields(/* senderRenamed= */ false);
-  }
-
-  @Test
-  @ExpectedToFail(message = "payload of the retry")
-  void retryWithoutStoredFieldsHasTheFirstPayloadAfterARenaming() throws Exception {
-    verifyRetryWithoutStoredFields(/* senderRenamed= */ true);
-  }
-
-  private void verifyRetryWithoutStoredFields(boolean senderRenamed) throws Exception {
-    TestNode clinic = program.startNode("clinic");
-    program.startNode("amina", clinic).deliverNote("clinic", "refused");
-    server.responder = call -> new Answer(422);
-    forwardInbox(clinic, "cursor");
-    Path cursorFile = program.getDirectory().resolve("cursor");
-    ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(cursorFile.toFile());
-    stored.remove("posted_fields");
-    Json.MAPPER.writeValue(cursorFile.toFile(), stored);
-    if (senderRenamed) {
-      program.changeRoster(
-          authority -> authority.editMember(new Enrolment("amina", "Amina Oduya", "Maseno", false)),
-          clinic);
-    }
-    clinic.client().postAction("/v1/inbox/1/accept");
-
-    forwardInbox(clinic, "cursor");
-
-    assertThat(server.calls.get(1).body())
-        .as("payload of the retry")
-        .isEqualTo(server.calls.get(0).body());
-  }
-
   private TestNode startSenderWithFacility() throws Exception {
     try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
       directory.changeRoster(
@@ -333,9 +280,9 @@ class WebhookTest {
   }
 
   private void forwardInbox(TestNode node, String cursorName) throws Exception {
-    try (Webhook webhook = new Webhook(server.createClient("", "/"))) {
-      MockServer.createForwarder(node, program.getDirectory().resolve(cursorName), webhook)
-          .readAvailable();
-    }
+    MockServer.forwardInbox(
+        node,
+        program.getDirectory().resolve(cursorName),
+        new Webhook(server.createClient("", "/")));
   }
 }

@@ -68,27 +68,33 @@ final class InboxReadOptions {
         follow
             ? entry -> command.printResult(entry, shown -> InboxFormat.formatEntry(client, shown))
             : printer::printElement;
+    WaitingNotices waiting = new WaitingNotices(client, command::printNotice);
     try (RecordsSystem system = openRecordsSystem()) {
-      InboxCursor cursor = new InboxCursor(cursorFile, afterIndex);
-      if (command.isJson() && !follow && system == null) {
-        // A parser takes nothing from a truncated list.
-        cursor.deferSaving();
-      }
-      InboxReader reader =
-          new InboxReader(
-              client,
-              cursor,
-              system == null ? handler : new Forwarder(client, system, cursor, retrier, handler));
-      WaitingNotices waiting = new WaitingNotices(client, command::printNotice);
-      if (follow) {
-        reader.followInbox(retrier, waiting::printChanges);
-      } else {
-        reader.readAvailable();
+      if (system != null && cursorFile != null) {
+        try (Forwarder forwarder =
+            new Forwarder(client, system, cursorFile, afterIndex, retrier, handler)) {
+          if (follow) {
+            forwarder.followInbox(waiting::printChanges);
+          }
+          forwarder.forwardAvailable();
+        }
         waiting.printChanges();
         printer.finishList("No new entries.");
-        cursor.commitPosition();
+        return;
       }
     }
+    InboxCursor cursor = new InboxCursor(cursorFile, afterIndex);
+    InboxReader reader = new InboxReader(client, cursor, handler);
+    if (follow) {
+      reader.followInbox(retrier, waiting::printChanges);
+    } else if (command.isJson()) {
+      // A parser takes nothing from a truncated list.
+      cursor.deferSaving();
+    }
+    reader.readAvailable();
+    waiting.printChanges();
+    printer.finishList("No new entries.");
+    cursor.commitPosition();
   }
 
   private @Nullable RecordsSystem openRecordsSystem() {

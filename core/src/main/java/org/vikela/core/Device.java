@@ -90,7 +90,8 @@ public final class Device {
     this.policies = policies;
     this.platform = platform;
     firstIncarnation = identity.getMember().getFirstIncarnation();
-    clock = retryAfterDamage(() -> Kernel.resumeClock(platform.store(), reading));
+    clock =
+        retryAfterDamage(() -> Kernel.resumeClock(platform.store(), platform.counter(), reading));
   }
 
   /**

@@ -9,7 +9,8 @@ import org.vikela.core.wire.ByteWriter;
  * @param minimumMicros a lower bound; only this may expire or release anything
  * @param estimateMicros also counts outages, by the wall clock; it exceeds {@code minimumMicros}
  *     exactly if there was one
- * @param unmeasured whether the wall clock was reset in an outage, so that the estimate omits it
+ * @param unmeasured whether the wall clock may have been set in an outage, so that the estimate may
+ *     be wrong by any amount
  */
 public record Age(long minimumMicros, long estimateMicros, boolean unmeasured) {
   public static final Age ZERO = ofExact(0);

@@ -21,13 +21,18 @@ public final class DeviceClock {
   private long startAgeMicros;
   private Reading reading;
 
-  /** Resumes from {@code committed}, or starts at zero if that is null. */
-  DeviceClock(Reading reading, @Nullable Checkpoint committed, OutageLog outages) {
+  /**
+   * Resumes from {@code committed}, or starts at zero if that is null.
+   *
+   * @param advanceMicros how far the age clock is known to have run after {@code committed}
+   */
+  DeviceClock(
+      Reading reading, @Nullable Checkpoint committed, long advanceMicros, OutageLog outages) {
     this.reading = reading;
     this.outages = outages;
     startMonotonicMicros = reading.monotonicMicros();
     if (committed != null) {
-      resumeFrom(committed);
+      resumeFrom(committed, advanceMicros);
     }
     observeStamp(outages.getLastProofMicros());
   }
@@ -44,13 +49,7 @@ public final class DeviceClock {
     }
     long gainedMillis =
         next.wallMillis() - reading.wallMillis() - elapsedMicros / Micros.MILLISECOND;
-    if (isPlausibleWallJump(gainedMillis) && next.continuous()) {
-      outages.markLastUnmeasured();
-    } else if (isPlausibleWallJump(gainedMillis)) {
-      // A clock with a boot id counts suspend, so the date was set, or a virtual machine paused.
-      boolean measured = next.bootId() == Reading.UNKNOWN_BOOT_ID;
-      recordOutage(getAgeMicros(), measured ? gainedMillis : 0, !measured);
-    }
+    recordWallJump(getAgeMicros(), gainedMillis, next);
     reading = next;
   }
 
@@ -164,7 +163,7 @@ public final class DeviceClock {
         + 1;
   }
 
-  private void resumeFrom(Checkpoint committed) {
+  private void resumeFrom(Checkpoint committed, long advanceMicros) {
     boolean sameBoot =
         reading.bootId() != Reading.UNKNOWN_BOOT_ID
             && reading.bootId() == committed.bootId()
@@ -172,24 +171,39 @@ public final class DeviceClock {
     long countedMicros =
         sameBoot
             ? Math.max(0, startMonotonicMicros - committed.monotonicMicros() - Micros.SECOND)
-            : 0;
+            : advanceMicros;
     startAgeMicros = committed.ageMicros() + discountDrift(countedMicros);
     startHabitMicros = committed.habitMicros() + countedMicros;
     long gainedMillis =
         reading.wallMillis() - committed.wallMillis() - countedMicros / Micros.MILLISECOND;
-    if (sameBoot && isPlausibleWallJump(gainedMillis) && reading.continuous()) {
+    if (sameBoot) {
+      recordWallJump(committed.ageMicros(), gainedMillis, reading);
+      return;
+    }
+    boolean measured =
+        gainedMillis > -MIN_WALL_JUMP_MILLIS && gainedMillis <= Age.MAX_OUTAGE_MILLIS;
+    long outageMillis = measured ? Math.max(0, gainedMillis) : 0;
+    recordOutage(committed.ageMicros(), outageMillis, !measured);
+    if (!measured) {
+      outages.recordDateLoss(committed.ageMicros());
+    }
+    startHabitMicros += outageMillis * Micros.MILLISECOND;
+  }
+
+  /**
+   * Accounts for a wall clock that gained {@code gainedMillis} within one boot. If the monotonic
+   * clock can stop, a pause and a corrected date look the same. The estimate then counts the time,
+   * because a note that seems too young would miss its overdue warning.
+   */
+  private void recordWallJump(long startMicros, long gainedMillis, Reading next) {
+    if (gainedMillis <= MIN_WALL_JUMP_MILLIS || gainedMillis > Age.MAX_OUTAGE_MILLIS) {
+      return;
+    }
+    if (next.continuous()) {
       outages.markLastUnmeasured();
-    } else if (!sameBoot || isPlausibleWallJump(gainedMillis)) {
-      boolean measured =
-          !sameBoot
-              && gainedMillis > -MIN_WALL_JUMP_MILLIS
-              && gainedMillis <= Age.MAX_OUTAGE_MILLIS;
-      long outageMillis = measured ? Math.max(0, gainedMillis) : 0;
-      recordOutage(committed.ageMicros(), outageMillis, !measured);
-      if (!sameBoot && !measured) {
-        outages.recordDateLoss(committed.ageMicros());
-      }
-      startHabitMicros += outageMillis * Micros.MILLISECOND;
+    } else {
+      // A clock with a boot id counts suspend, so a corrected date is as likely as a pause.
+      recordOutage(startMicros, gainedMillis, next.bootId() != Reading.UNKNOWN_BOOT_ID);
     }
   }
 
@@ -197,10 +211,6 @@ public final class DeviceClock {
     outages.addOutage(startMicros, durationMillis, unmeasured);
     // Stamps from before and after the outage must differ.
     startAgeMicros++;
-  }
-
-  private static boolean isPlausibleWallJump(long gainedMillis) {
-    return gainedMillis > MIN_WALL_JUMP_MILLIS && gainedMillis <= Age.MAX_OUTAGE_MILLIS;
   }
 
   private static long discountDrift(long hardwareMicros) {

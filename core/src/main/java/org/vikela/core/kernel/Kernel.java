@@ -8,6 +8,7 @@ import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.Entropy;
+import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.Platform;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
@@ -42,6 +43,7 @@ public final class Kernel {
   private final Epochs epochs;
   private final ProcessHistory history;
   private final LastSavedNotes lastSavedNotes;
+  private final ClockRecord clockRecord;
   private final List<Runnable> ageListeners = new ArrayList<>();
   private final List<Runnable> commitListeners = new ArrayList<>();
   private final long incarnation;
@@ -87,6 +89,7 @@ public final class Kernel {
     epochs = new Epochs(transaction, platform.entropy(), header);
     committedEpoch = header.epoch();
     lastSavedNotes = new LastSavedNotes(platform.counter(), header.commitNumber());
+    clockRecord = new ClockRecord(platform.counter(), header);
     if (platform.counter().takeRestoredFlag()) {
       // Any other write would destroy the evidence before this is durable.
       CounterRecord.SPARE_TOKENS.writeTo(platform.counter(), new byte[0]);
@@ -126,7 +129,14 @@ public final class Kernel {
 
   /** Returns a clock whose age resumes from the last commit in {@code store}. */
   public static DeviceClock resumeClock(StoreReader store, Reading reading) {
-    return new DeviceClock(reading, CommitHeader.load(store).clocks(), new OutageLog(store));
+    return resumeClock(store, new MemoryCounter(), reading);
+  }
+
+  /** Also counts the time after that commit which a full device has saved in {@code counter}. */
+  public static DeviceClock resumeClock(StoreReader store, CommitCounter counter, Reading reading) {
+    CommitHeader header = CommitHeader.load(store);
+    long advanceMicros = new ClockRecord(counter, header).getAdvanceMicros();
+    return new DeviceClock(reading, header.clocks(), advanceMicros, new OutageLog(store));
   }
 
   /** Returns the number of the last commit in {@code store}, or 0 if it is empty. */
@@ -347,6 +357,9 @@ public final class Kernel {
    */
   public boolean commit() {
     if (!transaction.isCommitRequired()) {
+      if (clockRecord.isSaveDue(clock.getAgeMicros()) && !hasSpareSpace()) {
+        clockRecord.saveAdvance(clock.getAgeMicros());
+      }
       return false;
     }
     new CommitHeader(commitNumber + 1, incarnation, getEpoch(), clock.createCheckpoint())
@@ -360,6 +373,7 @@ public final class Kernel {
     committedEpoch = getEpoch();
     history.addEpoch(committedEpoch);
     committedAgeMicros = clock.getAgeMicros();
+    clockRecord.onCommit(committedAgeMicros);
     lastSavedNotes.stageRecord(commitNumber, batch.events());
     platform.counter().write(commitNumber);
     commitListeners.forEach(Runnable::run);

@@ -15,7 +15,7 @@ import org.vikela.core.wire.ByteWriter;
  * empty if it saved none.
  */
 public final class LastSavedNotes {
-  private static final int MAX_RECORD_BYTES = 64;
+  private static final int MAX_RECORD_BYTES = 56;
 
   /** The event of a commit that saves a new note. */
   public interface Event {

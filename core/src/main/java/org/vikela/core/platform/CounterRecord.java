@@ -18,8 +18,10 @@ public enum CounterRecord {
   WITHDRAWN_TITLES(9),
   /** The salt of the app's PIN, and its count of wrong guesses; at most 32 bytes. */
   PIN_FAILURES(4),
-  /** The ids of the notes that the latest commit saved; at most 64 bytes. */
+  /** The ids of the notes that the latest commit saved; at most 56 bytes. */
   LAST_SAVED_NOTES(11),
+  /** The age clock's advance after the latest commit; 8 bytes. */
+  CLOCK_ADVANCE(20),
   /** The latest revoked handsets; at most 40 bytes. */
   REVOKED_HANDSETS(13);
 

@@ -13,10 +13,11 @@ class OutageEstimateTest {
   @Test
   void repeatedRebootsDoNotOverstateAnAge() {
     OutageLog outages = new OutageLog(new MemoryStore());
-    DeviceClock clock = new DeviceClock(createReading(0), null, outages);
+    DeviceClock clock = new DeviceClock(createReading(0), null, 0, outages);
     for (int index = 1; index <= OUTAGE_COUNT; index++) {
       clock =
-          new DeviceClock(createReading(index * OUTAGE_MILLIS), clock.createCheckpoint(), outages);
+          new DeviceClock(
+              createReading(index * OUTAGE_MILLIS), clock.createCheckpoint(), 0, outages);
     }
 
     long elapsedMicros = OUTAGE_COUNT * OUTAGE_MILLIS * Micros.MILLISECOND;
@@ -28,9 +29,9 @@ class OutageEstimateTest {
   void fractionsOfStoredOutagesAddUp() {
     MemoryStore store = new MemoryStore();
     OutageLog outages = new OutageLog(store);
-    DeviceClock clock = new DeviceClock(createReading(0), null, outages);
+    DeviceClock clock = new DeviceClock(createReading(0), null, 0, outages);
     for (int index = 1; index <= OUTAGE_COUNT; index++) {
-      clock = new DeviceClock(createReading(index * 10_900L), clock.createCheckpoint(), outages);
+      clock = new DeviceClock(createReading(index * 10_900L), clock.createCheckpoint(), 0, outages);
       Transaction transaction = new Transaction(store);
       outages.save(transaction);
       store.commit(transaction.drainBatch());

@@ -30,6 +30,7 @@ class AgeTest extends NoteFixture {
   enum Absence {
     SUSPEND(true),
     PROCESS_STOP(true),
+    VIRTUAL_MACHINE_PAUSE(false),
     POWER_OFF(false);
 
     final boolean counted;
@@ -83,7 +84,8 @@ class AgeTest extends NoteFixture {
   }
 
   @Test
-  void dateCorrectionOfARunningDeviceDoesNotAgeItsNotes() {
+  void dateCorrectionOfARunningPhoneDoesNotAgeItsNotes() {
+    carrier.markClockContinuous();
     carrier.setWallMillis(carrier.getWallMillis() - YEAR_MILLIS / 12);
     long ownId = TestApp.sendNote(carrier, secondCarrier, "own", Priority.URGENT);
     sendUrgentNote();
@@ -97,16 +99,15 @@ class AgeTest extends NoteFixture {
   }
 
   @Test
-  void pauseThatTheHardwareClockMissedStillDelaysANote() {
-    sendUrgentNote();
-    sender.setPaused(true);
-    network.runFor(TWO_DAYS_MICROS);
-    sender.resumeWithStoppedClock();
+  void pauseOfAVirtualMachineWhoseNodeIsStoppedMakesANoteOverdue() {
+    long messageId = sendUrgentNote();
+    sender.crash();
+    sender.setWallMillis(sender.getWallMillis() + TWO_DAYS_MICROS / Micros.MILLISECOND);
 
-    network.runSessions(sender, destination);
+    sender.restartProcess();
 
-    assertThat(readMessage().delay().estimateMicros())
-        .isCloseTo(TWO_DAYS_MICROS, within(Micros.MINUTE));
+    assertThat(TestApp.getOutboxEntry(sender, messageId).overdue()).isTrue();
+    assertThat(getMinimumAge(messageId)).isLessThan(Micros.MINUTE);
   }
 
   @Test
@@ -199,27 +200,23 @@ class AgeTest extends NoteFixture {
     assertThat(getMinimumAge(newId)).isLessThan(Micros.MINUTE);
   }
 
-  @Test
-  void rebootWithLittleFreeSpaceLosesAtMostThirtyMinutes() {
-    assertRebootKeepsAge(600 << 10);
-  }
-
-  @Test
-  @ExpectedToFail(message = "age after the reboot")
-  void rebootWithAFullDiskLosesAtMostThirtyMinutes() {
-    assertRebootKeepsAge(0);
-  }
-
-  private void assertRebootKeepsAge(long freeBytes) {
+  @ParameterizedTest
+  @CsvSource({"614400, false", "0, false", "0, true", "100000, true"})
+  void eachRebootLosesAtMostThirtyMinutesWhateverTheFreeSpace(long freeBytes, boolean commitsFail) {
     long messageId = sendUrgentNote();
     sender.getStore().setMaxFreeBytes(freeBytes);
-    network.runFor(Micros.DAY);
+    sender.getStore().setFull(commitsFail, false);
 
-    sender.boot();
+    for (int dayCount = 1; dayCount <= 2; dayCount++) {
+      network.runFor(20 * Micros.HOUR);
+      stayAway(sender, Absence.POWER_OFF, 4 * Micros.HOUR);
 
-    assertThat(getMinimumAge(messageId))
-        .as("age after the reboot")
-        .isGreaterThan(Micros.DAY - 35 * Micros.MINUTE);
+      Age age = TestApp.getOutboxEntry(sender, messageId).age();
+      long uptimeMicros = dayCount * 20 * Micros.HOUR;
+      assertThat(age.minimumMicros())
+          .isBetween(uptimeMicros - dayCount * 35 * Micros.MINUTE, uptimeMicros);
+      assertThat(age.estimateMicros()).isCloseTo(dayCount * Micros.DAY, within(3 * Micros.MINUTE));
+    }
   }
 
   @Test
@@ -336,7 +333,7 @@ class AgeTest extends NoteFixture {
   }
 
   private void stayAway(TestDevice device, Absence absence, long durationMicros) {
-    if (absence == Absence.SUSPEND) {
+    if (absence == Absence.SUSPEND || absence == Absence.VIRTUAL_MACHINE_PAUSE) {
       device.setPaused(true);
     } else {
       device.crash();
@@ -344,6 +341,7 @@ class AgeTest extends NoteFixture {
     network.runFor(durationMicros);
     switch (absence) {
       case SUSPEND -> device.setPaused(false);
+      case VIRTUAL_MACHINE_PAUSE -> device.resumeWithStoppedClock();
       case PROCESS_STOP -> device.restartProcess();
       case POWER_OFF -> device.boot();
     }

@@ -2,6 +2,7 @@
 @SuppressWarnings("requires-automatic") // noise-java has no descriptor.
 module org.vikela.core {
   requires static transitive org.jspecify;
+  requires transitive java.xml;
   requires noise.java;
   requires org.bouncycastle.provider;
 

@@ -21,6 +21,7 @@ export function listEntryBadges(entry) {
     describeRetraction(entry),
     entry.priority === 'urgent' && ['danger', translate('note.urgent')],
     entry.corrected_by && ['warning', translate('entry.replaced')],
+    entry.missing_correction && ['danger', translate('entry.outdated')],
     entry.kind === 'quarantined' && !entry.rejected && ['danger', translate('entry.quarantined')],
     entry.set_aside && ['warning', translate('entry.setAside')],
     (entry.late || entry.possibly_late) && ['warning', translate(entry.late ? 'entry.late' : 'entry.possiblyLate')],
@@ -34,6 +35,7 @@ export const describeSetAside = (entry) => entry.set_aside && translate('entry.s
 
 export function listEntryWarnings(entry) {
   return [
+    entry.missing_correction && translate('entry.outdatedWarning', { name: entry.sender_name }),
     describeSetAside(entry),
     entry.possibly_forwarded && !entry.forwarded && translate('entry.possiblyForwarded'),
     (entry.late || entry.possibly_late) && translate(entry.late ? 'entry.lateWarning' : 'entry.possiblyLateWarning'),

@@ -66,8 +66,7 @@ async function refreshAlerts() {
 }
 
 async function refreshWaiting(status) {
-  const waiting = status.queues.held_back_count > 0 ? (await callApi('inbox/waiting')).senders : [];
-  const senders = waiting.filter((sender) => sender.urgent_count > 0);
+  const senders = (await callApi('inbox/waiting')).senders.filter((sender) => sender.urgent_count > 0);
   const roster = senders.length > 0 && await loadRoster(status);
   const items = senders.slice(0, MAX_NAMED_SENDERS).map((sender) => translate('banner.waitingSender', {
     count: sender.urgent_count,

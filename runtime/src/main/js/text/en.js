@@ -148,6 +148,8 @@ export const CATALOG = {
     'entry.possiblyLate': 'May be late',
     'entry.possiblyLateWarning': 'It may have arrived after its time limit.',
     'entry.possiblyForwarded': 'The records system may have this note. Check it there.',
+    'entry.outdated': 'Outdated',
+    'entry.outdatedWarning': '{name} has corrected this note, but the correction cannot be shown yet. Contact the sender before you act on it.',
     'entry.replaced': 'Replaced',
     'entry.replacedSummary': 'Replaced by a correction',
     'entry.replacedWarning': 'The sender has corrected this note. Act only on the correction.',

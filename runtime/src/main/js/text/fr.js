@@ -149,6 +149,8 @@ export const CATALOG = {
     'entry.possiblyLate': 'Peut-être en retard',
     'entry.possiblyLateWarning': 'Il est peut-être arrivé après son délai.',
     'entry.possiblyForwarded': 'Ce message est peut-être dans le système de dossiers. Vérifiez-le.',
+    'entry.outdated': 'Périmé',
+    'entry.outdatedWarning': '{name} a corrigé ce message, mais la correction ne peut pas encore être affichée. Contactez l’expéditeur avant d’agir.',
     'entry.replaced': 'Remplacé',
     'entry.replacedSummary': 'Remplacé par une correction',
     'entry.replacedWarning': 'L’expéditeur a corrigé ce message. Ne tenez compte que de la correction.',

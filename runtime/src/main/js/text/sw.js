@@ -148,6 +148,8 @@ export const CATALOG = {
     'entry.possiblyLate': 'Huenda umechelewa',
     'entry.possiblyLateWarning': 'Huenda ulifika baada ya muda wake kuisha.',
     'entry.possiblyForwarded': 'Huenda ujumbe huu uko kwenye mfumo wa rekodi. Ukague huko.',
+    'entry.outdated': 'Umepitwa na wakati',
+    'entry.outdatedWarning': '{name} amesahihisha ujumbe huu, lakini sahihisho haliwezi kuonyeshwa bado. Wasiliana na mtumaji kabla ya kuufanyia kazi.',
     'entry.replaced': 'Umebadilishwa',
     'entry.replacedSummary': 'Umebadilishwa na sahihisho',
     'entry.replacedWarning': 'Mtumaji amesahihisha ujumbe huu. Fanyia kazi sahihisho pekee.',

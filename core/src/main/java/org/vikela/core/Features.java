@@ -30,7 +30,8 @@ record Features(
     Messages messages,
     FileLibrary files,
     Fleet fleet,
-    Drafts drafts) {
+    Drafts drafts,
+    FormArchive forms) {
   /** Loads every feature's state from the store. */
   static Features load(
       Kernel kernel, Identity identity, PolicySet policies, CommitBackoff commitBackoff) {
@@ -50,6 +51,7 @@ record Features(
     sessions.register(Channel.WITNESS, witnesses);
     Routing routing = new Routing(kernel, membership, sessions, policies.routing());
     Drafts drafts = new Drafts(kernel.getTransaction());
+    FormArchive forms = new FormArchive(kernel.getTransaction());
     Messages messages =
         new Messages(
             kernel,
@@ -57,9 +59,10 @@ record Features(
             sessions,
             discovery,
             routing,
+            forms,
             messageId -> drafts.hasReply(MessageIds.format(messageId)));
     FileLibrary files =
-        new FileLibrary(kernel, membership, sessions, discovery, policies.caching());
+        new FileLibrary(kernel, membership, sessions, discovery, forms, policies.caching());
     Fleet fleet = new Fleet(kernel, membership, sessions, discovery, messages, files);
 
     if (kernel.getSettings().radio().wifi() != null) {
@@ -80,7 +83,8 @@ record Features(
         messages,
         files,
         fleet,
-        drafts);
+        drafts,
+        forms);
   }
 
   Services createServices() {
@@ -91,7 +95,7 @@ record Features(
         routing.getTrips(),
         membership,
         drafts,
-        new FormArchive(kernel.getTransaction()),
+        forms,
         new PinStore(kernel, membership),
         new DeviceStatus(this));
   }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
@@ -55,9 +56,13 @@ public final class FileLibrary {
       Membership membership,
       Sessions sessions,
       Discovery discovery,
+      FormArchive forms,
       CachePolicy.Factory caching) {
     // A device must load on a full disk. The next load repeats whatever was not committed.
-    files = kernel.getTransaction().callDeferred(() -> new LocalFiles(kernel, membership, caching));
+    files =
+        kernel
+            .getTransaction()
+            .callDeferred(() -> new LocalFiles(kernel, membership, forms, caching));
     view = files.getView();
     protocol =
         new FileProtocol(

@@ -1,14 +1,10 @@
 package org.vikela.core.message;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -23,7 +19,6 @@ import org.vikela.core.message.api.NoteRef;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxSummary;
-import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.ReceiptDelay;
 import org.vikela.core.message.api.Replication;
@@ -31,7 +26,6 @@ import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.exchange.MessageProtocol;
 import org.vikela.core.message.inbox.DeletionGuard;
-import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.Routing;
@@ -68,9 +62,10 @@ public final class Messages {
       Sessions sessions,
       Discovery discovery,
       Routing routing,
+      FormArchive forms,
       LongPredicate hasReplyDraft) {
     this.membership = membership;
-    relay = Relay.load(kernel, membership, routing.isPriorityInherited());
+    relay = Relay.load(kernel, membership, forms, routing.isPriorityInherited());
     cancellations = new CancellationRecord(kernel);
     List<Long> cancelledIds = cancellations.repeatCancellations(relay.outbox(), relay.buffer());
     protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing, relay);
@@ -344,26 +339,12 @@ public final class Messages {
     return new ReceivedNotes(relay.inbox().getLog(), deletionGuard);
   }
 
-  /** Lists the senders of held-back notes, those with the most urgent notes first. */
+  /**
+   * Lists the senders of the notes that this device or a colleague holds back, those with the most
+   * urgent notes first.
+   */
   public List<WaitingNotes> listWaitingNotes() {
-    Map<Integer, List<Priority>> prioritiesBySender = new TreeMap<>();
-    for (NoteHeader header : relay.inbox().listHeldBack()) {
-      prioritiesBySender
-          .computeIfAbsent(header.stream().sender(), index -> new ArrayList<>())
-          .add(header.priority());
-    }
-    List<WaitingNotes> waiting = new ArrayList<>();
-    prioritiesBySender.forEach(
-        (index, priorities) -> {
-          Member sender = membership.findMember(index);
-          if (sender != null) {
-            waiting.add(
-                new WaitingNotes(
-                    sender, priorities.size(), Collections.frequency(priorities, Priority.URGENT)));
-          }
-        });
-    waiting.sort(Comparator.comparingInt(WaitingNotes::urgentCount).reversed());
-    return waiting;
+    return relay.shared().feeds().heldRecords().listWaitingNotes();
   }
 
   /** Passes this step's changes to the sessions. Only the device calls this. */

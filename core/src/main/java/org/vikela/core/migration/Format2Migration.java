@@ -98,7 +98,8 @@ public final class Format2Migration {
         new Format2Roster(),
         InboxConverter::convertRows,
         new Format2Outbox(),
-        new SearchIndexConverter());
+        new SearchIndexConverter(),
+        new SubmissionConverter());
   }
 
   void runMigration(

@@ -1,13 +1,7 @@
 package org.vikela.runtime.odk;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.GZIPInputStream;
-import org.apache.commons.io.IOUtils;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.app.FormArchive;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -38,15 +32,9 @@ record ArchivedForms(DeviceAccess device) {
 
   /** Reads {@code file}, which must be archived or whole. */
   byte[] readContent(NamedFile file) {
-    Optional<byte[]> compressed = findCompressed(file);
-    if (!compressed.isPresent()) {
-      return file.readContent(device);
-    }
-    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed.get()))) {
-      return IOUtils.toByteArray(input);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return findCompressed(file)
+        .map(FormArchive::decompressForm)
+        .orElseGet(() -> file.readContent(device));
   }
 
   private Optional<byte[]> findCompressed(NamedFile file) {

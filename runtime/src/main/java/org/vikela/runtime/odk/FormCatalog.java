@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.apache.commons.io.output.NullOutputStream;
 import org.bouncycastle.util.encoders.Hex;
 import org.slf4j.LoggerFactory;
+import org.vikela.core.app.OdkHeader;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
@@ -205,7 +206,7 @@ final class FormCatalog {
             .map(FormDefinition::title)
             .orElse(formId),
         history
-            .findArchivedForm(FormNames.computeContentKey(formId, version))
+            .findArchivedForm(OdkHeader.computeContentKey(formId, version))
             .filter(file -> !history.isAmbiguous(file)));
   }
 
@@ -258,7 +259,7 @@ final class FormCatalog {
   }
 
   static String computeContentKey(Element submission) {
-    return FormNames.computeContentKey(
+    return OdkHeader.computeContentKey(
         Submission.getFormId(submission), submission.getAttribute("version"));
   }
 

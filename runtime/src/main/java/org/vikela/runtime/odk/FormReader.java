@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileNames;
+import org.vikela.core.wire.XmlEvents;
 import org.xml.sax.Attributes;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -73,7 +74,7 @@ final class FormReader extends DefaultHandler {
   /** Returns nothing if {@code document} is well-formed XML but not an XForm. */
   static Optional<FormDefinition> parseForm(byte[] document) throws SAXException {
     FormReader handler = new FormReader();
-    Xml.parseEvents(document, handler);
+    XmlEvents.parseEvents(document, handler);
     return handler.hasModel ? Optional.of(handler.createDefinition()) : Optional.empty();
   }
 

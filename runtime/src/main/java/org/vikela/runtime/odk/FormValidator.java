@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.vikela.core.app.OdkHeader;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.MediaNames;
@@ -142,7 +143,7 @@ public final class FormValidator {
       }
     }
     String version = parsed.get().version();
-    String contentKey = FormNames.computeContentKey(parsed.get().formId(), version);
+    String contentKey = OdkHeader.computeContentKey(parsed.get().formId(), version);
     FileId id = FileId.fromBytes(Hashes.computeSha256(document));
     FormVersions versions = new FormVersions(new ArchivedForms(device), files);
     Optional<NamedFile> other = versions.findOtherContent(contentKey, id);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.vikela.core.app.OdkHeader;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.xml.sax.SAXException;
@@ -25,7 +26,7 @@ record FormVersions(ArchivedForms archive, List<NamedFile> files) {
     }
     return Optional.of(
         findDefinition(file)
-            .map(form -> FormNames.computeContentKey(form.formId(), form.version()))
+            .map(form -> OdkHeader.computeContentKey(form.formId(), form.version()))
             .orElse(""));
   }
 

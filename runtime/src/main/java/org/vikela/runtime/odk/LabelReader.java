@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.wire.XmlEvents;
 import org.vikela.runtime.odk.FormLabels.Control;
 import org.vikela.runtime.odk.FormLabels.Itemset;
 import org.vikela.runtime.odk.FormLabels.Label;
@@ -62,7 +63,7 @@ final class LabelReader extends DefaultHandler {
 
   static FormLabels parseLabels(byte[] document) throws SAXException {
     LabelReader reader = new LabelReader();
-    Xml.parseEvents(document, reader);
+    XmlEvents.parseEvents(document, reader);
     return reader.labels;
   }
 

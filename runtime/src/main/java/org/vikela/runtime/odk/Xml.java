@@ -15,11 +15,11 @@ import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
-import javax.xml.parsers.SAXParserFactory;
 import javax.xml.transform.TransformerException;
 import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
+import org.vikela.core.wire.XmlEvents;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 import org.w3c.dom.Document;
@@ -27,70 +27,19 @@ import org.w3c.dom.Element;
 import org.w3c.dom.NamedNodeMap;
 import org.w3c.dom.NodeList;
 import org.w3c.dom.Text;
-import org.xml.sax.Attributes;
-import org.xml.sax.ContentHandler;
-import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
-import org.xml.sax.ext.DefaultHandler2;
 import org.xml.sax.helpers.DefaultHandler;
-import org.xml.sax.helpers.XMLFilterImpl;
 
 /** Parses and writes XML. A document type declaration is an error, so no entity is ever loaded. */
 public final class Xml {
   static final String MEDIA_TYPE = "text/xml; charset=utf-8";
 
-  private static final int MAX_DEPTH = 256;
   private static final Pattern FIVE_DIGIT_REFERENCE = Pattern.compile("&#([0-9]{5});");
-
-  /** Runs before any entity is declared or loaded. */
-  private static final class DoctypeRejector extends DefaultHandler2 {
-    @Override
-    public void startDTD(String name, String publicId, String systemId) throws SAXException {
-      throw new SAXException("a DOCTYPE is not allowed");
-    }
-  }
-
-  private static final class DepthLimiter extends XMLFilterImpl {
-    private int depth;
-
-    @Override
-    public void startElement(String uri, String localName, String name, Attributes attributes)
-        throws SAXException {
-      if (++depth > MAX_DEPTH) {
-        throw new SAXException("elements are nested more than " + MAX_DEPTH + " deep");
-      }
-      super.startElement(uri, localName, name, attributes);
-    }
-
-    @Override
-    public void endElement(String uri, String localName, String name) throws SAXException {
-      depth--;
-      super.endElement(uri, localName, name);
-    }
-  }
 
   private Xml() {}
 
-  /** Enforces the limits in handlers, because Android's parsers have no such features. */
-  static void parseEvents(byte[] document, ContentHandler handler) throws SAXException {
-    try {
-      SAXParserFactory factory = SAXParserFactory.newInstance();
-      factory.setNamespaceAware(true);
-      XMLFilterImpl reader = new DepthLimiter();
-      reader.setParent(factory.newSAXParser().getXMLReader());
-      reader.setContentHandler(handler);
-      reader.setErrorHandler(new DefaultHandler());
-      reader.setProperty("http://xml.org/sax/properties/lexical-handler", new DoctypeRejector());
-      reader.parse(new InputSource(new ByteArrayInputStream(document)));
-    } catch (IOException invalidEncoding) {
-      throw new SAXException(invalidEncoding);
-    } catch (ParserConfigurationException e) {
-      throw new IllegalStateException("the platform has no namespace-aware XML parser", e);
-    }
-  }
-
   public static Element parseRoot(byte[] document) throws SAXException {
-    parseEvents(document, new DefaultHandler());
+    XmlEvents.parseEvents(document, new DefaultHandler());
     try {
       return createBuilder().parse(new ByteArrayInputStream(document)).getDocumentElement();
     } catch (IOException invalidEncoding) {

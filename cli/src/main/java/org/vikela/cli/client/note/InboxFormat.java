@@ -97,6 +97,9 @@ final class InboxFormat {
     if (entry.has("corrected_by")) {
       labels.add("REPLACED by message " + entry.path("corrected_by").asText());
     }
+    if (entry.has("missing_correction")) {
+      labels.add("OUTDATED: its correction cannot be shown yet; check with the sender");
+    }
     entry.path("repeated_as").forEach(index -> labels.add("ORIGINAL of #" + index));
     if (entry.has("repeat_of")) {
       labels.add("REPEAT of message " + entry.path("repeat_of").asText());

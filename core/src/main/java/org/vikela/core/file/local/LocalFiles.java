@@ -66,7 +66,8 @@ public final class LocalFiles implements ContentWriter.Listener {
   private int registeredTitleCount;
   private long changeCount;
 
-  public LocalFiles(Kernel kernel, Membership membership, CachePolicy.Factory policyFactory) {
+  public LocalFiles(
+      Kernel kernel, Membership membership, FormArchive forms, CachePolicy.Factory policyFactory) {
     this.membership = membership;
     transaction = kernel.getTransaction();
     int ownIndex = membership.getSelf().index();
@@ -95,7 +96,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     villageCache =
         new VillageCache(
             copies, knowledge.getVillageCopies(), quota, ownIndex, policy.usesCustody());
-    FormArchiver formArchiver = new FormArchiver(new FormArchive(transaction), reader);
+    FormArchiver formArchiver = new FormArchiver(forms, reader);
     endedCopies = new EndedCopies(catalog, copies, requests, assignedTitles, alerts, formArchiver);
     removals = new Removals(kernel, copies, custody, assignedTitles);
     planner =

@@ -99,9 +99,13 @@ public record InboxEntry(
    *     warning, and not be forwarded.
    * @param rejectedRetractionId a retraction of it that a person has rejected; null if either of
    *     those is set
+   * @param retractionDecision the number of the last decision about that retraction, or 0. It is
+   *     equal on every member; an odd one accepts, and an even one rejects.
    * @param correctionId the latest note by which its sender has replaced it
    * @param disputedCorrectionId a later correction by a revoked handset, which no person has
    *     accepted or rejected. The note must be shown with a warning.
+   * @param missingCorrectionId a correction of it that a member has held back, and this inbox
+   *     lacks; null if either of those is set. The note must be shown with a warning.
    * @param rejected whether a person has rejected this note of a revoked handset
    */
   public record Message(
@@ -116,8 +120,10 @@ public record InboxEntry(
       @Nullable Long retractionId,
       @Nullable Long disputedRetractionId,
       @Nullable Long rejectedRetractionId,
+      long retractionDecision,
       @Nullable Long correctionId,
       @Nullable Long disputedCorrectionId,
+      @Nullable Long missingCorrectionId,
       boolean rejected,
       NoteContent content) {}
 }

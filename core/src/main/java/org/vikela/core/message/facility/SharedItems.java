@@ -9,6 +9,8 @@ public interface SharedItems {
   int FRAGMENT_CODE = 1;
   int REPLY_CODE = 2;
   int FORWARDER_CODE = 3;
+  int HELD_CODE = 4;
+  int FORM_CODE = 5;
 
   /** An item follows the earlier ones of its sender. An urgent one takes them to the front. */
   record Position(int sender, SendOrder order, boolean urgent) {}

@@ -39,7 +39,22 @@ public enum Fact {
    * The roster entry that names the sender. {@link SenderNames} encodes its version so that the
    * sender's own statement wins, and otherwise the earliest entry that a member has seen.
    */
-  SENDER_ENTRY(14);
+  SENDER_ENTRY(14),
+
+  /**
+   * The subject is a correction by the note's sender that is held back, or that names the note only
+   * by its ODK instance id. The version is its sender's incarnation.
+   */
+  CORRECTED_BY(20),
+
+  /** The subject is a note that this ODK edit replaces, and the version that note's sequence. */
+  CORRECTS(21),
+
+  /** The subject is a member, who holds the note back while the version is odd. */
+  HELD_BY(22),
+
+  /** The version is the age in seconds at which a held-back note has expired and need not wait. */
+  HELD_UNTIL(23);
 
   private final int code;
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -39,6 +40,8 @@ final class HeldBackNotes {
       new TreeMap<>();
   private final Set<Long> sealedIds = new HashSet<>();
   private int heapBytes;
+  private Consumer<ArrivedNote> saveListener = note -> {};
+  private Runnable discardListener = () -> {};
 
   /**
    * Fencing removes the notes, as they may have been shown already. It passes them to {@code
@@ -83,6 +86,12 @@ final class HeldBackNotes {
           }
         });
     return notes;
+  }
+
+  /** The listeners run at the end of {@link #saveNote} and of {@link #discardNote}. */
+  void setListeners(Consumer<ArrivedNote> onSaved, Runnable onDiscarded) {
+    saveListener = onSaved;
+    discardListener = onDiscarded;
   }
 
   int getCount() {
@@ -157,12 +166,14 @@ final class HeldBackNotes {
   void saveNote(ArrivedNote note) {
     indexNote(note);
     transaction.put(MessageTables.HELD_BACK, note.encodeKey(), note.encode());
+    saveListener.accept(note);
   }
 
   /** Removes {@code note} with its content. */
   void discardNote(ArrivedNote note) {
     removeNote(note);
     transaction.delete(MessageTables.INBOX_CONTENT, note.encodeKey());
+    discardListener.run();
   }
 
   void removeNote(ArrivedNote note) {

@@ -130,6 +130,10 @@ public final class Inbox {
     return log;
   }
 
+  HeldBackNotes getHeldBackNotes() {
+    return heldBack;
+  }
+
   public int getHeldBackCount() {
     return heldBack.getCount();
   }
@@ -138,14 +142,10 @@ public final class Inbox {
     return heldBack.containsId(sealedId);
   }
 
-  /** Returns the headers of the held-back notes, grouped by sender. */
-  public List<NoteHeader> listHeldBack() {
-    return heldBack.listNotes().stream().map(ArrivedNote::header).collect(Collectors.toList());
-  }
-
   /** Returns the headers of the held-back notes and the {@link RestoredNotes}. */
   public List<NoteHeader> listUnreleasedNotes() {
-    List<NoteHeader> headers = new ArrayList<>(listHeldBack());
+    List<NoteHeader> headers = new ArrayList<>();
+    heldBack.listNotes().forEach(note -> headers.add(note.header()));
     restored.listNotes().forEach(note -> headers.add(note.header()));
     return headers;
   }
@@ -446,7 +446,7 @@ public final class Inbox {
   }
 
   /** Returns the time until every missing predecessor of {@code note} has certainly expired. */
-  private long computeWaitMicros(ArrivedNote note) {
+  long computeWaitMicros(ArrivedNote note) {
     if (proofs.isOldestPending(note)) {
       return 0;
     }

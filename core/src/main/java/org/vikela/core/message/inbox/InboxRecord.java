@@ -1,5 +1,7 @@
 package org.vikela.core.message.inbox;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
@@ -135,6 +137,13 @@ public record InboxRecord(
   /** Returns the note that this one retracts, if it is a retraction or its tombstone. */
   public @Nullable Long findRetractedId() {
     return note == null ? null : note.retractedId();
+  }
+
+  /** Returns the notes that this one replaces, the one that it names first. */
+  List<Long> listCorrectedIds() {
+    List<Long> ids = facts.listSubjects(Fact.CORRECTS);
+    ids.sort(Comparator.comparingLong(id -> -facts.getVersion(Fact.CORRECTS, id)));
+    return note == null || note.correctedIds().isEmpty() ? ids : note.correctedIds();
   }
 
   public byte[] encodePayloadKey() {

@@ -108,7 +108,7 @@ public final class InboxView {
         record.erased() && status != null && status.ownVerdict() == Verdict.APPLIED
             ? record.findRetractedId()
             : null,
-        note == null ? List.of() : note.correctedIds(),
+        record.listCorrectedIds(),
         status == null ? null : status.repeatedId());
   }
 
@@ -145,6 +145,7 @@ public final class InboxView {
     boolean clocksAgree =
         statedMillis <= receivedMillis
             && Math.abs(statedMillis - impliedMillis) <= WALL_TOLERANCE_MILLIS;
+    NoteResolver.Retraction retraction = status.retraction();
     return new InboxEntry.Message(
         note.messageId(),
         note.urgent() ? Priority.URGENT : Priority.ROUTINE,
@@ -157,8 +158,13 @@ public final class InboxView {
         status.findRetractionId(Verdict.APPLIED),
         status.findRetractionId(Verdict.DISPUTED),
         status.findRetractionId(Verdict.REJECTED),
+        retraction == null
+            ? 0
+            : resolver.getDecision(
+                stored.record.stream().sender(), note.messageId(), retraction.messageId()),
         status.correctionId(),
         status.disputedCorrectionId(),
+        status.missingCorrectionId(),
         status.ownVerdict() == Verdict.REJECTED,
         retractsForeignNote(stored.record) ? content.toReply() : content);
   }

@@ -31,8 +31,17 @@ public final class NotePayloads {
   }
 
   public @Nullable NoteEnvelope findEnvelope(InboxRecord record) {
-    byte[] payload = findPayload(record);
-    if (payload == null) {
+    return decodeEnvelope(findPayload(record));
+  }
+
+  /** Returns the content of the held-back note with {@code key}. */
+  @Nullable NoteContent findHeldContent(byte[] key) {
+    NoteEnvelope envelope = decodeEnvelope(transaction.get(MessageTables.INBOX_CONTENT, key));
+    return envelope == null ? null : envelope.content();
+  }
+
+  private static @Nullable NoteEnvelope decodeEnvelope(byte @Nullable [] payload) {
+    if (payload == null || Arrays.equals(payload, LOST_PAYLOAD)) {
       return null;
     }
     ByteReader reader = new ByteReader(payload);

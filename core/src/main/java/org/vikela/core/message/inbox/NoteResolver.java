@@ -53,6 +53,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
       @Nullable Retraction retraction,
       @Nullable Long correctionId,
       @Nullable Long disputedCorrectionId,
+      @Nullable Long missingCorrectionId,
       @Nullable Long repeatedId,
       List<Long> repeatIds) {
     @Nullable Long findRetractionId(Verdict verdict) {
@@ -85,6 +86,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
             .findFirst()
             .orElse(null),
         findDisputedId(corrections),
+        corrections.isEmpty() ? findMissingCorrectionId(note) : null,
         findOriginalId(note, group),
         group.stream()
             .filter(other -> Objects.equals(findOriginalId(other, group), note.messageId()))
@@ -154,7 +156,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
   /** Returns the ids of the notes whose status may depend directly on {@code note}. */
   List<Long> listDependentIds(InboxRecord note) {
     NoteMetadata metadata = note.requireNote();
-    List<Long> ids = new ArrayList<>(metadata.correctedIds());
+    List<Long> ids = new ArrayList<>(note.listCorrectedIds());
     ids.addAll(note.facts().listSubjects(Fact.RETRACTED_BY));
     if (metadata.retractedId() != null) {
       ids.add(metadata.retractedId());
@@ -221,12 +223,19 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
 
   /** Returns the corrections of {@code note} that are not rejected, the latest first. */
   private List<InboxRecord> listCorrections(InboxRecord note) {
-    List<InboxRecord> corrections =
-        findRecords(
-            note, records.listLinks(Link.CORRECTS, note.stream().sender(), note.messageId()));
+    List<Long> ids = note.facts().listSubjects(Fact.CORRECTED_BY);
+    ids.addAll(records.listLinks(Link.CORRECTS, note.stream().sender(), note.messageId()));
+    List<InboxRecord> corrections = findRecords(note, ids);
     corrections.removeIf(correction -> judgeNote(correction) == Verdict.REJECTED);
     corrections.sort(SEND_ORDER.reversed());
     return corrections;
+  }
+
+  private @Nullable Long findMissingCorrectionId(InboxRecord note) {
+    return note.facts().listSubjects(Fact.CORRECTED_BY).stream()
+        .filter(id -> records.findRecord(note.stream().sender(), id) == null)
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable Long findDisputedId(List<InboxRecord> corrections) {

@@ -3,6 +3,7 @@ package org.vikela.core.message.relay;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -19,6 +20,7 @@ import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.inbox.AppendedNote;
 import org.vikela.core.message.inbox.Inbox;
+import org.vikela.core.message.inbox.InboxFeeds;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.incarnation.Incarnations;
@@ -46,7 +48,8 @@ public record Relay(
     CursorCache cursorCache,
     ChangeQueue changes) {
   /** Loads everything but bodies from the store, and starts the periodic sweep. */
-  public static Relay load(Kernel kernel, Membership membership, boolean priorityInherited) {
+  public static Relay load(
+      Kernel kernel, Membership membership, FormArchive forms, boolean priorityInherited) {
     int selfIndex = membership.getSelf().index();
     ChangeQueue changes = new ChangeQueue();
     CopyBuffer buffer = new CopyBuffer(kernel, selfIndex, priorityInherited, changes);
@@ -81,7 +84,8 @@ public record Relay(
             entries,
             new SharedReplies(
                 kernel, membership, inboxLog, outbox.getLog(), attachments, fragments, changeLog),
-            sharedFragments);
+            sharedFragments,
+            InboxFeeds.load(kernel, membership, changeLog, inbox, forms));
     ResetNotices notices = new ResetNotices(kernel, membership, incarnations, buffer, outbox);
     AttachmentRequests requests =
         new AttachmentRequests(kernel, membership, notices, outbox, changes);

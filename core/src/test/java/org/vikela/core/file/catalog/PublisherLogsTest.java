@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.file.content.ChunkHash;
 import org.vikela.core.file.local.LocalFiles;
@@ -59,6 +60,7 @@ class PublisherLogsTest {
     return new LocalFiles(
         kernel,
         new Membership(program.getIdentity(PUBLISHER), kernel),
+        new FormArchive(kernel.getTransaction()),
         CachePolicy.Factory.DEFAULT);
   }
 

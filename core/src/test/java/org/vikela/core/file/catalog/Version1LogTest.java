@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.file.local.Publisher;
@@ -202,6 +203,7 @@ class Version1LogTest {
     return new LocalFiles(
         kernel,
         new Membership(program.getIdentity(PUBLISHER), kernel),
+        new FormArchive(kernel.getTransaction()),
         CachePolicy.Factory.DEFAULT);
   }
 }

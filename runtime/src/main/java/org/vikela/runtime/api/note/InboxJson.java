@@ -130,6 +130,7 @@ final class InboxJson {
     putMessageId(json, "disputed_by", message.disputedRetractionId());
     putMessageId(json, "rejected_retraction", message.rejectedRetractionId());
     putMessageId(json, "corrected_by", message.correctionId());
+    putMessageId(json, "missing_correction", message.missingCorrectionId());
     if (message.rejected()) {
       json.put("rejected", true);
     }

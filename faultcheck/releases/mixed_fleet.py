@@ -51,7 +51,7 @@ class MixedFleet:
         checks += [(self.check_carried_notes, age) for age in AGES]
         checks += [(self.check_carried_titles, *ages) for ages in itertools.product(AGES, AGES)]
         checks += [(self.check_retraction_at_other_member, age) for age in AGES]
-        checks += [(self.check_cut,)]
+        checks += [(self.check_key_rotation,), (self.check_cut,)]
         checks += [(self.check_revocation, age) for age in AGES]
         return checks + [(self.check_upgrade,)]
 
@@ -129,6 +129,25 @@ class MixedFleet:
         with self.connect_nodes(first, second):
             for message_id, retraction_id in retraction_ids.items():
                 first.wait_for_entry(message_id, retracted_by=retraction_id)
+
+    def check_key_rotation(self):
+        """Members of both ages open notes for a key of the old laptop and one of the new."""
+        first, visitor = self.clinics["new"], self.carriers["old"]
+        sent_ids = {worker: [] for worker in self.workers.values()}
+        self.programme.launcher = self.launchers["new"]
+        for command in ("add", "remove", "add", "remove"):
+            self.programme.run_command(
+                "program", "facility", command, "program", FACILITY, visitor.device_id
+            )
+            with self.connect_nodes(first, *sent_ids):
+                self.programme.push_roster(first)
+                self.wait_for_roster(first, sent_ids)
+                for worker, message_ids in sent_ids.items():
+                    message_ids.append(worker.send_note(FACILITY, command))
+        for nurse in self.nurses.values():
+            with self.connect_nodes(nurse, *sent_ids):
+                for message_id in itertools.chain(*sent_ids.values()):
+                    nurse.wait_for_entry(message_id, kind="message")
 
     def check_cut(self):
         """Old nodes relay a cut, obey a retirement, and refuse the entries that a cut suspends."""

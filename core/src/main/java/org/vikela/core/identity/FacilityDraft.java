@@ -88,6 +88,7 @@ final class FacilityDraft {
     for (int index : facility.memberIndexes()) {
       memberKeys.add(roster.getLog().getKeys(roster.getMembers().get(index).version()));
     }
+    Member latest = roster.findFacility(previous.index());
     return RosterEntry.signFacility(
         new Member(
             version,
@@ -98,6 +99,7 @@ final class FacilityDraft {
             previous.enrolment(),
             facility),
         memberKeys,
+        latest == null ? null : roster.getLog().getEntry(latest.version()),
         programKeys);
   }
 

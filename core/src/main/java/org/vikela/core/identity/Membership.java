@@ -200,11 +200,11 @@ public final class Membership {
   }
 
   /**
-   * Returns one generation of a facility's keys, or null if this handset was never given it or a
-   * later one, or still lacks the entries that wrap it.
+   * Returns a facility's keys of one generation: none if this handset was never given it or a later
+   * one, or still lacks the entries that wrap it, and several only after a fork.
    */
-  public @Nullable PrivateKeys findFacilityKeys(int facilityIndex, int keyGeneration) {
-    return keyring.findKeys(facilityIndex, keyGeneration);
+  public List<PrivateKeys> listFacilityKeys(int facilityIndex, int keyGeneration) {
+    return keyring.listKeys(facilityIndex, keyGeneration);
   }
 
   public ProgramSettings getSettings() {

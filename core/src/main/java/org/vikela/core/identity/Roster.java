@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
@@ -159,12 +160,17 @@ public final class Roster {
 
   /** Returns the known entries at {@code index}, from the latest to the earliest. */
   public List<RosterEntry> listEntries(int index) {
-    List<RosterEntry> entries = new ArrayList<>();
+    return listVersions(index).stream().map(log::getEntry).collect(Collectors.toList());
+  }
+
+  /** Returns the versions of {@link #listEntries}, without reading the log. */
+  List<Integer> listVersions(int index) {
+    List<Integer> versions = new ArrayList<>();
     int version = findValue(roster -> roster.latestVersions, index);
     for (; version != LongIntMap.ABSENT; version = findPreviousVersion(version)) {
-      entries.add(log.getEntry(version));
+      versions.add(version);
     }
-    return entries;
+    return versions;
   }
 
   /**

@@ -59,21 +59,21 @@ public final class RosterEntry {
     return signWithFields(member, keys, fields, programKeys);
   }
 
-  /** Signs a facility's entry, with its key wrapped for each of {@code memberKeys}. */
+  /**
+   * Signs a facility's entry, with its key wrapped for each of {@code memberKeys}. {@code previous}
+   * is the entry that it follows, or null for a new facility.
+   */
   public static RosterEntry signFacility(
-      Member member, List<PublicKeys> memberKeys, PrivateKeys programKeys) {
-    Facility facility = Objects.requireNonNull(member.facility());
-    int generation = facility.keyGeneration();
-    byte[] seed = FacilityKeys.deriveSeed(programKeys, member.index(), generation);
-    byte[] previousSeed =
-        generation == 0
-            ? null
-            : FacilityKeys.deriveSeed(programKeys, member.index(), generation - 1);
+      Member member,
+      List<PublicKeys> memberKeys,
+      @Nullable RosterEntry previous,
+      PrivateKeys programKeys) {
+    FacilityKeys keys = FacilityKeys.deriveKeys(programKeys, member, memberKeys, previous);
     FieldWriter fields =
         new FieldWriter()
-            .writeFields(FACILITY_TAG, facility.encode())
-            .writeFields(WRAPPED_SEEDS_TAG, FacilityKeys.wrapSeeds(seed, previousSeed, memberKeys));
-    return signWithFields(member, new PrivateKeys(seed).getPublicKeys(), fields, programKeys);
+            .writeFields(FACILITY_TAG, Objects.requireNonNull(member.facility()).encode())
+            .writeFields(WRAPPED_SEEDS_TAG, keys.wrapSeeds(memberKeys));
+    return signWithFields(member, keys.getPublicKeys(), fields, programKeys);
   }
 
   public static RosterEntry signSettings(

@@ -130,9 +130,8 @@ public final class NoteImporter {
     List<PrivateKeys> candidates = new ArrayList<>(List.of(membership.getPrivateKeys()));
     for (Member facility : membership.listFacilities(membership.getSelf().index())) {
       IntStream.rangeClosed(0, Objects.requireNonNull(facility.facility()).keyGeneration())
-          .mapToObj(generation -> membership.findFacilityKeys(facility.index(), generation))
-          .filter(Objects::nonNull)
-          .forEach(candidates::add);
+          .mapToObj(generation -> membership.listFacilityKeys(facility.index(), generation))
+          .forEach(candidates::addAll);
     }
     NoteFileCipher cipher = NoteFileCipher.openHeader(header, candidates);
     if (cipher == null) {

@@ -92,7 +92,9 @@ class FacilityRosterTest {
   }
 
   private PrivateKeys findKeys(TestDevice device, int keyGeneration) {
-    return getMembership(device).findFacilityKeys(clinic.index(), keyGeneration);
+    return getMembership(device).listFacilityKeys(clinic.index(), keyGeneration).stream()
+        .findFirst()
+        .orElse(null);
   }
 
   private static Membership getMembership(TestDevice device) {

@@ -42,7 +42,7 @@ class LongerBranchTest {
     assertThat(membership.listRecipients(ward.index()))
         .as("recipients of the ward")
         .containsExactly(clinic.getIndex());
-    assertThat(membership.findFacilityKeys(ward.index(), 0)).isNotNull();
+    assertThat(membership.listFacilityKeys(ward.index(), 0)).hasSize(1);
     assertThat(membership.findDestination(newcomer.getDeviceId()).isFacility()).isFalse();
 
     signer.revoke("other");

@@ -76,7 +76,7 @@ class MemberEditTest {
     assertThat(edited.facility()).isEqualTo(facility.facility());
     Membership membership = worker.read(Services::membership);
     assertThat(membership.getGroupCipher().getGeneration()).isEqualTo(keyGeneration);
-    assertThat(membership.findFacilityKeys(facility.index(), 0)).isNotNull();
+    assertThat(membership.listFacilityKeys(facility.index(), 0)).hasSize(1);
   }
 
   @Test

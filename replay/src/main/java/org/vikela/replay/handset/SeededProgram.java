@@ -225,7 +225,7 @@ public final class SeededProgram {
           member.facility().memberIndexes().stream()
               .map(index -> deriveKeys(index, 0).getPublicKeys())
               .toList();
-      return RosterEntry.signFacility(member, memberKeys, programKeys);
+      return RosterEntry.signFacility(member, memberKeys, null, programKeys);
     }
   }
 }

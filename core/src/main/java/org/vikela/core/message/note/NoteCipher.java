@@ -3,6 +3,7 @@ package org.vikela.core.message.note;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -105,24 +106,38 @@ public final class NoteCipher {
    * for a facility key that it has.
    */
   public @Nullable Plaintext open(SealedNote note, Member sender) {
-    byte[] bytes = note.bytes();
     byte[] ephemeralKey = note.getKey();
     try {
       StreamId stream = note.header().stream();
       ContextId id = new ContextId(stream, FacilityFields.readFrom(note.header()).keyGeneration());
-      boolean personal = stream.destination() == membership.getSelf().index();
-      PrivateKeys keys =
-          personal
-              ? membership.getPrivateKeys()
-              : membership.findFacilityKeys(stream.destination(), id.keyGeneration());
-      if (keys == null) {
-        return null;
+      Encapsulation cached = inbound.get(id);
+      if (cached != null && Arrays.equals(cached.ephemeralKey(), ephemeralKey)) {
+        return openWith(cached, note, sender);
       }
-      Encapsulation current = inbound.get(id);
-      if (current == null || !Arrays.equals(current.ephemeralKey(), ephemeralKey)) {
-        current = decapsulate(ephemeralKey, keys, membership.getKeys(sender));
-        putBounded(inbound, id, current);
+      for (PrivateKeys keys :
+          isPersonal(note)
+              ? List.of(membership.getPrivateKeys())
+              : membership.listFacilityKeys(stream.destination(), id.keyGeneration())) {
+        Encapsulation current = decapsulate(ephemeralKey, keys, membership.getKeys(sender));
+        Plaintext plaintext = openWith(current, note, sender);
+        if (plaintext != null) {
+          putBounded(inbound, id, current);
+          return plaintext;
+        }
       }
+      return null;
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
+
+  private boolean isPersonal(SealedNote note) {
+    return note.header().stream().destination() == membership.getSelf().index();
+  }
+
+  private @Nullable Plaintext openWith(Encapsulation current, SealedNote note, Member sender) {
+    byte[] bytes = note.bytes();
+    try {
       Cipher cipher = current.context().createCipher(Cipher.DECRYPT_MODE, note.header().sequence());
       cipher.updateAAD(bytes, 0, note.associatedBytes());
       byte[] content =
@@ -132,13 +147,13 @@ public final class NoteCipher {
       boolean valid =
           !note.header().listPredecessors().isEmpty()
               && ReceiptHash.compute(receipt).equals(note.hash())
-              && (personal
+              && (isPersonal(note)
                   || NoteSignature.isSignedBy(
                       membership.getKeys(sender), note.header(), receipt, content));
       return valid
           ? new Plaintext(receipt, content, NoteEnvelope.decode(new ByteReader(content)))
           : null;
-    } catch (AEADBadTagException | MalformedDataException e) {
+    } catch (AEADBadTagException e) {
       return null;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM decryption failed", e);

@@ -338,7 +338,10 @@ final class FacilityRun {
           note,
           listMembers(),
           states);
-      if (states.contains("absent") && !world.revoked.contains(note.sender)) {
+      // A note that a readmitted member has deleted was not lost with her disk.
+      if (states.size() == inboxes.size()
+          && states.contains("absent")
+          && !world.revoked.contains(note.sender)) {
         note.sender.read(
             services -> {
               checker.warnings.checkWarning(note, notes, services.messages());

@@ -18,7 +18,8 @@ import org.vikela.core.testing.TestDevice;
 final class LossWarningChecker {
   private static final long WINDOW_MICROS = 10 * Micros.DAY;
 
-  private record Disk(int generation, int fenceCount) {}
+  /** A {@code stale} image names an incarnation that its device has already left behind. */
+  private record Disk(int generation, int fenceCount, boolean stale) {}
 
   private final World world;
   private final Map<TestDevice, Integer> fenceCounts = new HashMap<>();
@@ -93,13 +94,17 @@ final class LossWarningChecker {
   }
 
   private boolean isLost(TestDevice device, Disk disk) {
-    return !getDisk(device).equals(disk)
+    return disk.stale
+        || !getDisk(device).equals(disk)
         || removedDevices.contains(device)
         || world.isWithdrawn(device, disk.generation);
   }
 
   private Disk getDisk(TestDevice device) {
-    return new Disk(World.getGeneration(device), fenceCounts.getOrDefault(device, 0));
+    return new Disk(
+        World.getGeneration(device),
+        fenceCounts.getOrDefault(device, 0),
+        world.disks.findStaleImage(device) != null);
   }
 
   private static long getSavedMicros(FacilityNote note) {

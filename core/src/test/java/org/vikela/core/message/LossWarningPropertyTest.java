@@ -3,7 +3,9 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,10 @@ class LossWarningPropertyTest extends FacilityFixture {
   private record Delivery(long messageId, int disk, long savedMicros, long uptimeMicros) {}
 
   private final List<Delivery> deliveries = new ArrayList<>();
+
+  /** The last lost disk that had each note. A pending note is delivered again after a loss. */
+  private final Map<Delivery, Integer> lastDisks = new HashMap<>();
+
   private TestDevice member = dayNurse;
   private TestDevice spare = nightNurse;
   private SplittableRandom random = new SplittableRandom(0);
@@ -75,18 +81,25 @@ class LossWarningPropertyTest extends FacilityFixture {
   private void verifyWarning(Delivery note) {
     OutboxEntry entry = TestApp.getOutboxEntry(worker, note.messageId);
     boolean warned = worker.read(services -> services.messages().isLossSuspected(entry));
-    Delivery last =
-        deliveries.stream().filter(other -> other.disk == note.disk).reduce(note, (a, b) -> b);
+    Delivery last = findLastDelivery(note, note.disk);
+    Delivery lastOfAnyHolder = findLastDelivery(note, lastDisks.getOrDefault(note, note.disk));
     if (note.disk == disk) {
       assertThat(warned).as("false warning of %s", note).isFalse();
     } else if (last.uptimeMicros - note.uptimeMicros > WINDOW_MICROS + DRIFT_MICROS) {
       assertThat(warned).as("warning of %s, which its holder outlived", note).isFalse();
-    } else if (last.savedMicros - note.savedMicros < WINDOW_MICROS && !isAtMember(note)) {
+    } else if (lastOfAnyHolder.savedMicros - note.savedMicros < WINDOW_MICROS
+        && !isAtMember(note)) {
       assertThat(warned).as("missed warning of %s", note).isTrue();
     }
     List<OutboxEntry> listed =
         worker.read(services -> services.messages().listOverdue(entry.index() - 1, 1));
     assertThat(listed).as("listed warning of %s", note).hasSize(warned ? 1 : 0);
+  }
+
+  private Delivery findLastDelivery(Delivery note, int holderDisk) {
+    return deliveries.stream()
+        .filter(other -> other.disk == holderDisk)
+        .reduce(note, (earlier, later) -> later);
   }
 
   private boolean isAtMember(Delivery note) {
@@ -113,6 +126,7 @@ class LossWarningPropertyTest extends FacilityFixture {
   }
 
   private void loseDisk() {
+    deliveries.stream().filter(this::isAtMember).forEach(note -> lastDisks.put(note, disk));
     disk++;
     switch (random.nextInt(4)) {
       case 0 -> wipeDevice(member);

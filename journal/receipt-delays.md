@@ -11,7 +11,7 @@ unless most of those receipts came within a day. That errs toward warning, since
 **Routing is unchanged.** On `clinic` seed 101, `note_results.csv` is byte for byte that of 0.5.0 with only the simulator's
 forecast call removed. The wrong guess was that it would equal plain 0.5.0: asking for a forecast built an advert, which can
 refresh the estimator's daily routes, so looking at a note changed later routing. The 24 h ratio is 0.929 with that call and
-0.927 without it.
+0.927 without it; on `district` seed 34, 0.929 and 0.928.
 
 **Cost.** One small row for each destination. The history keeps one unused field, and the tally two unused names, since both
 encodings are positional and earlier outputs must open.

@@ -108,6 +108,14 @@ public final class ReceivedNotes {
     return log.getEditor().markEntry(index, update);
   }
 
+  /**
+   * Marks an entry that the client saw as a gap. If a copy has repaired it since, the note stays
+   * unread, unanswered and unforwarded.
+   */
+  public InboxEntry markGap(long index, InboxMarks.Update update) {
+    return markEntry(index, getEntry(index).message() == null ? update : update.omitSetMarks());
+  }
+
   /** Also requires that the entry has {@code expectedMessageId}, unless that is null. */
   public InboxEntry markEntry(
       long index, InboxMarks.Update update, @Nullable Long expectedMessageId) {

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.facility.Feed;
+import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.inbox.Fact;
 import org.vikela.core.message.inbox.Facts;
 import org.vikela.core.message.inbox.InboxRecord;
@@ -90,6 +92,7 @@ final class InboxConverter {
           MessageTables.encodeKey(0),
           MessageTables.encodeKey(records.getCount()));
     }
+    conversion.scanOldRows(MessageTables.SYNC_CHECKPOINT, (key, row) -> dropEntryCheckpoint(key));
     // The first load computes the summaries, and the records supply the other indexes.
     conversion.dropTable(MessageTables.INBOX_SUMMARY);
     conversion.dropTable(MessageTables.INBOX_INDEX);
@@ -109,6 +112,13 @@ final class InboxConverter {
     conversion.scanOldRows(MessageTables.SHOWN_REQUEST, this::convertRequest);
     conversion.scanOldRows(MessageTables.RETRACTION, this::convertRetraction);
     addUnappliedRetractions();
+  }
+
+  /** Release 0.5.0 has skipped the facts of the records that it read from upgraded members. */
+  private void dropEntryCheckpoint(byte[] key) {
+    if (Feed.read(new ByteReader(key)).itemCode() == SharedItems.ENTRY_CODE) {
+      transaction.delete(MessageTables.SYNC_CHECKPOINT, key);
+    }
   }
 
   private @Nullable FieldReader findOldRow(long index) {

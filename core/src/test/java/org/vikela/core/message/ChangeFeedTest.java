@@ -7,11 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxChanges;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestInbox;
 
 class ChangeFeedTest extends NoteFixture {
@@ -63,6 +66,18 @@ class ChangeFeedTest extends NoteFixture {
 
     assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
     assertThat(restarted).isTrue();
+  }
+
+  @Test
+  void endOfTheRostersRecoveryRestartsTheReader() {
+    destination.getCounter().write(CommitCounter.LOST);
+    destination.boot();
+    readChangedIndexes();
+    assertThat(TestApp.readInbox(destination).get(0).senderStatus()).isEqualTo(Standing.UNVERIFIED);
+
+    new TestAuthority(network).pushRoster(destination);
+
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
   }
 
   @Test

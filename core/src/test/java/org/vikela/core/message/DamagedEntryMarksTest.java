@@ -70,6 +70,16 @@ class DamagedEntryMarksTest extends FacilityFixture {
   }
 
   @Test
+  void markOfAGapThatFollowsItsRepairLeavesTheNoteUnread() {
+    damageReplicatedNote();
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+
+    inbox.runAction(notes -> notes.markGap(1, TestInbox.READ));
+
+    assertUnmarkedOnBothMembers();
+  }
+
+  @Test
   void replyToAGapLeavesItsNoteUnread() {
     long messageId = damageReplicatedNote();
     NoteRequest reply =

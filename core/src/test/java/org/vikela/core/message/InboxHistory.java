@@ -33,7 +33,10 @@ import org.vikela.core.testing.TestInbox;
 final class InboxHistory extends FacilityFixture {
   private static final long TTL_MICROS = 20 * Micros.DAY;
 
-  /** What a member shows for a note. A serial number is -1 if there is none. */
+  /**
+   * What a member shows for a note. A serial number is -1 if there is none. In a tombstone, {@code
+   * retractionSerial} is the note that it retracts.
+   */
   record Status(
       InboxEntry.Kind kind,
       boolean read,
@@ -247,7 +250,8 @@ final class InboxHistory extends FacilityFixture {
       statuses.put(
           findSerial(entry.messageId()),
           message == null
-              ? new Status(entry.kind(), false, false, -1, -1, -1, -1, -1)
+              ? new Status(
+                  entry.kind(), false, false, findSerial(entry.retractedId()), -1, -1, -1, -1)
               : new Status(
                   entry.kind(),
                   entry.marks().read(),

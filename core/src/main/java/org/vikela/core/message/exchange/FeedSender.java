@@ -20,7 +20,8 @@ import org.vikela.core.wire.MalformedDataException;
  * first, and the history before them as backlog.
  *
  * <p>A checkpoint is the number up to which every change was sent, the number up to which the
- * recent ones were, and the epoch of the latter change.
+ * recent ones were, the epoch of the latter change, and a version. One without a version is from
+ * before this member's upgrade, which gave her records facts that no change lists.
  */
 final class FeedSender {
   static final List<TrafficClass> CLASSES =
@@ -29,6 +30,7 @@ final class FeedSender {
   /** The changes that count as recent: over a week of a busy clinic. */
   private static final int MAX_RECENT_COUNT = 8_192;
 
+  private static final int CHECKPOINT_VERSION = 1;
   private static final int MAX_PAGE_SIZE = 256;
 
   /** A page of typical notes takes about two batches, which an urgent note may wait for. */
@@ -60,7 +62,9 @@ final class FeedSender {
       long statedComplete = reader.readVarint();
       long statedRecent = reader.readVarint();
       ChangeLog.Change last = log.getChange(feed, statedRecent);
-      if (!last.isLost() && last.epoch() == reader.readVarint()) {
+      if (!last.isLost()
+          && last.epoch() == reader.readVarint()
+          && (feed.itemCode() != SharedItems.ENTRY_CODE || reader.hasRemaining())) {
         completeNumber = statedComplete;
         recentNumber = statedRecent;
       }
@@ -174,7 +178,8 @@ final class FeedSender {
         new ByteWriter()
             .writeVarint(historyNumber < historyEndNumber ? historyNumber : recentNumber)
             .writeVarint(recentNumber)
-            .writeVarint(log.getChange(feed, recentNumber).epoch());
+            .writeVarint(log.getChange(feed, recentNumber).epoch())
+            .writeVarint(CHECKPOINT_VERSION);
     session.send(
         Channel.MESSAGE, createMessage(MessageType.SYNC_CHECKPOINT).writeSection(checkpoint));
   }

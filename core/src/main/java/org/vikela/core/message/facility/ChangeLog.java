@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.vikela.core.kernel.Epochs;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.LostRows;
@@ -25,6 +26,9 @@ import org.vikela.core.wire.ByteWriter;
 public final class ChangeLog {
   private static final int PAGE_SIZE = 32;
 
+  /** Packing compresses up to 256 earlier pages again, so several pages share that cost. */
+  private static final int PAGES_PER_PACKING = 16;
+
   /** The row before a feed's first page holds its change count. */
   private static final long COUNT_PAGE = 0;
 
@@ -41,6 +45,7 @@ public final class ChangeLog {
   private final Transaction transaction;
   private final TieredTable pages;
   private final Map<Feed, Long> counts = new HashMap<>();
+  private final Map<Feed, ByteWriter> lastPages = new HashMap<>();
   private final Map<Integer, Boolean> changedFacilities = new TreeMap<>();
 
   public ChangeLog(Kernel kernel) {
@@ -76,16 +81,21 @@ public final class ChangeLog {
 
   public void appendLocalChange(Feed feed, byte[] key) {
     long number = getChangeCount(feed) + 1;
-    List<Change> page = readPage(feed, number);
-    ByteWriter row = new ByteWriter();
-    for (int offset = 0; offset < getOffset(number); offset++) {
-      writeChange(row, offset < page.size() ? page.get(offset) : Change.LOST);
+    ByteWriter row = lastPages.get(feed);
+    if (row == null || getOffset(number) == 0) {
+      List<Change> page = readPage(feed, number);
+      row = new ByteWriter();
+      for (int offset = 0; offset < getOffset(number); offset++) {
+        writeChange(row, offset < page.size() ? page.get(offset) : Change.LOST);
+      }
+      lastPages.put(feed, row);
     }
     writeChange(row, new Change(key, kernel.getEpoch()));
     transaction.put(
         MessageTables.FACILITY_CHANGE, encodeKey(feed, getPage(number)), row.toByteArray());
-    if (number > 1 && getOffset(number) == 0) {
-      pages.packRow(encodeKey(feed, getPage(number - 1)));
+    if (getOffset(number) == 0 && getPage(number) % PAGES_PER_PACKING == 0) {
+      LongStream.range(Math.max(1, getPage(number) - PAGES_PER_PACKING), getPage(number))
+          .forEach(page -> pages.packRow(encodeKey(feed, page)));
     }
     saveCount(feed, number);
   }

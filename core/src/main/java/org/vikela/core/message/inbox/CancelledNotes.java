@@ -9,7 +9,6 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.note.CancelledRanges;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteWriter;
@@ -61,24 +60,6 @@ final class CancelledNotes {
       }
     }
     return changed;
-  }
-
-  /**
-   * A range of the epoch of {@code header} that precedes its first sequence restates a cancellation
-   * of an earlier epoch. Stores it under the epoch that {@code header} lists for those sequences.
-   */
-  void resolveRestatedRanges(NoteHeader header) {
-    for (Predecessors restated : findRanges(header.getSource()).ranges()) {
-      for (Predecessors earlier : header.listPredecessors()) {
-        long first = Math.max(restated.firstSequence(), earlier.firstSequence());
-        long last = Math.min(restated.lastSequence(), earlier.lastSequence());
-        if (first <= last
-            && last < header.firstSequence()
-            && earlier.source().stream().equals(header.stream())) {
-          addRanges(CancelledRanges.NONE.addRange(earlier.source(), first, last));
-        }
-      }
-    }
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxChanges;
@@ -21,15 +22,18 @@ import org.vikela.core.wire.ByteReader;
 final class ChangeFeed {
   private static final int ITEM_CODE = 0;
   private static final Pattern CURSOR_FORMAT =
-      Pattern.compile("(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile("(\\d{1,18})-(\\d)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
   /**
    * A reader's position.
    *
+   * @param recoveryPhase changes when senders become unverified or cease to be, which changes too
+   *     many entries for the log
    * @param number the last change that the reader has, which {@code epoch} wrote
    * @param scanIndex the next position to scan, or 0 once the scan has ended
    */
-  private record Cursor(long incarnation, long epoch, long number, long scanIndex) {
+  private record Cursor(
+      long incarnation, long recoveryPhase, long epoch, long number, long scanIndex) {
     static Cursor parse(String text) {
       Matcher matcher = CURSOR_FORMAT.matcher(text);
       if (!matcher.matches()) {
@@ -41,22 +45,25 @@ final class ChangeFeed {
           Long.parseLong(matcher.group(1)),
           Long.parseLong(matcher.group(2)),
           Long.parseLong(matcher.group(3)),
-          Long.parseLong(matcher.group(4)));
+          Long.parseLong(matcher.group(4)),
+          Long.parseLong(matcher.group(5)));
     }
 
     String format() {
-      return incarnation + "-" + epoch + "-" + number + "-" + scanIndex;
+      return incarnation + "-" + recoveryPhase + "-" + epoch + "-" + number + "-" + scanIndex;
     }
   }
 
   private final Kernel kernel;
+  private final Membership membership;
   private final ChangeLog log;
   private final Feed feed;
 
-  ChangeFeed(Kernel kernel, ChangeLog log, int selfIndex) {
+  ChangeFeed(Kernel kernel, Membership membership, ChangeLog log) {
     this.kernel = kernel;
+    this.membership = membership;
     this.log = log;
-    feed = new Feed(selfIndex, ITEM_CODE);
+    feed = new Feed(membership.getSelf().index(), ITEM_CODE);
   }
 
   long getChangeCount() {
@@ -114,7 +121,12 @@ final class ChangeFeed {
   }
 
   private Cursor createCursor(long number, long scanIndex) {
+    int recoveryPhase = (membership.isRecovering() ? 1 : 0) + (membership.canWitness() ? 0 : 1);
     return new Cursor(
-        kernel.getIncarnation(), log.getChange(feed, number).epoch(), number, scanIndex);
+        kernel.getIncarnation(),
+        recoveryPhase,
+        log.getChange(feed, number).epoch(),
+        number,
+        scanIndex);
   }
 }

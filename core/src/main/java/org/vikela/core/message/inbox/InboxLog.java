@@ -59,14 +59,12 @@ public final class InboxLog {
     summaries = new InboxSummaries(transaction);
     records = new RecordTable(transaction, summaries.getLastIndex());
     payloads = new NotePayloads(transaction);
-    resolver =
-        new NoteResolver(
-            records,
-            stream -> StandingWatcher.isSuspect(membership, stream),
-            membership.getSelf().index());
+    SenderStandings standings = new SenderStandings(membership);
+    resolver = new NoteResolver(records, standings::isSuspect, membership.getSelf().index());
     writer = new RecordWriter(kernel, membership, changeLog, records, resolver, summaries);
     restored = new RestoredNotes(kernel);
-    view = new InboxView(kernel.getIncarnation(), membership, records, payloads, resolver);
+    view =
+        new InboxView(kernel.getIncarnation(), membership, standings, records, payloads, resolver);
     forwarders = new Forwarders(transaction, payloads, resolver, membership, changeLog);
     editor = new InboxEditor(transaction, membership, this);
     facilityNotes = new FacilityNotes(transaction, records);

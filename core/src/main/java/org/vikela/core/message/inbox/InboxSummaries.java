@@ -103,10 +103,10 @@ final class InboxSummaries {
   }
 
   boolean isListed(long index) {
-    return getSummary(index) != 0;
+    return (getSummary(index) & LISTED) != 0;
   }
 
-  /** Returns the senders of the listed entries. */
+  /** Returns the senders of the entries that have a summary. */
   Set<Integer> listSenders() {
     Set<Integer> senders = new TreeSet<>();
     for (Page page : pages) {
@@ -121,7 +121,7 @@ final class InboxSummaries {
     return new InboxCounts(unreadCount, unreadUrgentCount, setAsideCount, undecidedCount);
   }
 
-  /** Stores {@code summary}, which is 0 for an unlisted position, with the next commit. */
+  /** Stores {@code summary} with the next commit. */
   void updateSummary(long index, int summary) {
     setSummary(index, summary);
     dirtyPages.set(getPageIndex(index));
@@ -130,6 +130,12 @@ final class InboxSummaries {
 
   static int summarizeRecord(StoredRecord stored, NoteResolver resolver) {
     InboxRecord record = stored.record;
+    if (record.erased()) {
+      // The standing of its sender decides whether a deleted retraction applies.
+      return record.findRetractedId() == null
+          ? 0
+          : ROUTINE | (record.stream().sender() << FLAG_BITS);
+    }
     int summary = record.stream().destination() == resolver.selfIndex() ? 0 : SHARED;
     if (record.isNote()) {
       summary |= record.requireNote().urgent() ? URGENT : ROUTINE;

@@ -24,6 +24,7 @@ public final class InboxView {
 
   private final long incarnation;
   private final Membership membership;
+  private final SenderStandings standings;
   private final RecordTable records;
   private final NotePayloads payloads;
   private final NoteResolver resolver;
@@ -31,11 +32,13 @@ public final class InboxView {
   InboxView(
       long incarnation,
       Membership membership,
+      SenderStandings standings,
       RecordTable records,
       NotePayloads payloads,
       NoteResolver resolver) {
     this.incarnation = incarnation;
     this.membership = membership;
+    this.standings = standings;
     this.records = records;
     this.payloads = payloads;
     this.resolver = resolver;
@@ -87,7 +90,7 @@ public final class InboxView {
         index,
         getKind(record, message != null, quarantined),
         SenderNames.describeSender(membership, record),
-        membership.getStanding(stream.sender(), stream.senderIncarnation()),
+        standings.getStanding(stream),
         Correspondents.describeMember(membership, stream.destination()),
         stream.senderIncarnation(),
         record.source().epoch(),

@@ -47,7 +47,7 @@ final class RecordWriter {
     this.summaries = summaries;
     Transaction transaction = kernel.getTransaction();
     searchIndex = new SearchIndex(transaction, summaries::isListed);
-    feed = new ChangeFeed(kernel, changeLog, resolver.selfIndex());
+    feed = new ChangeFeed(kernel, membership, changeLog);
     records.repairIndexes();
     summaries.computeMissing(
         records.getCount(),
@@ -111,9 +111,7 @@ final class RecordWriter {
           SharedEntries.encodeKey(stored.getFirstIndex()));
     }
     saveLocalState(stored);
-    if (record.note() != null) {
-      refreshDependents(record);
-    }
+    refreshDependents(record);
   }
 
   void saveLocalState(StoredRecord stored) {
@@ -161,6 +159,9 @@ final class RecordWriter {
   }
 
   private void refreshDependents(InboxRecord changed) {
+    if (changed.note() == null) {
+      return;
+    }
     Set<Long> visitedIds = new HashSet<>(List.of(changed.messageId()));
     Deque<Long> pendingIds = new ArrayDeque<>(resolver.listDependentIds(changed));
     while (!pendingIds.isEmpty()) {
@@ -185,6 +186,7 @@ final class RecordWriter {
           summaryTest.test(summaries.getSummary(index)) ? records.findAt(index) : null;
       if (stored != null) {
         refreshRecord(stored);
+        refreshDependents(stored.record);
       }
     }
   }
@@ -209,13 +211,13 @@ final class RecordWriter {
   private void updateSummary(long index, int summary) {
     boolean wasListed = summaries.isListed(index);
     summaries.updateSummary(index, summary);
-    if (wasListed && summary == 0) {
+    if (wasListed && !summaries.isListed(index)) {
       searchIndex.removeDigest(index);
     }
   }
 
   private int computeSummary(@Nullable StoredRecord stored, long index) {
-    return stored == null || stored.record.erased() || stored.getLatest().index() != index
+    return stored == null || stored.getLatest().index() != index
         ? 0
         : InboxSummaries.summarizeRecord(stored, resolver);
   }

@@ -43,16 +43,6 @@ final class StandingWatcher {
         });
   }
 
-  /**
-   * Returns whether the handset that wrote {@code stream} is revoked, or may be a forgotten one.
-   */
-  static boolean isSuspect(Membership membership, StreamId stream) {
-    Standing standing = membership.getStanding(stream.sender(), stream.senderIncarnation());
-    return standing == Standing.REVOKED
-        || (standing == Standing.UNVERIFIED
-            && membership.getRevokedHandsets().isRevocationMissing(stream.sender()));
-  }
-
   void watchSender(int sender) {
     if (senders.add(sender)) {
       checkSender(sender);
@@ -69,9 +59,7 @@ final class StandingWatcher {
     }
   }
 
-  /**
-   * Names each suspect or withdrawn handset. An unverified one shows the same as an enrolled one.
-   */
+  /** Names each suspect or withdrawn handset. {@link ChangeFeed} covers the unverified ones. */
   private byte[] encodeStandings(int sender) {
     ByteWriter standings = new ByteWriter();
     int lastGeneration = Correspondents.describeMember(membership, sender).generation();

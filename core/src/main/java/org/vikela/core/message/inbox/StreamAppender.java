@@ -146,7 +146,6 @@ final class StreamAppender {
     if (held != null) {
       heldBack.removeNote(held);
     }
-    log.getCancelledNotes().resolveRestatedRanges(header);
     appendPredecessors(header, copy.getLastShownPredecessor());
     copy.gaps().forEach(log.getEditor()::mergeRecord);
     long index = log.appendCopy(copy, isOvertaken(header));

@@ -3,11 +3,14 @@
 A rule is a function of a `Record` that yields the evidence of each violation.
 """
 
-from . import copies, delivery, durability, erasure, order, outcomes, progress, statuses
+from . import agreement, copies, delivery, durability, erasure, forwarding, loss_warnings
+from . import order, outcomes, progress, revocation, statuses
 
+MODULES = [durability, delivery, order, copies, outcomes, erasure, statuses, progress]
+MODULES += [revocation, agreement, forwarding, loss_warnings]
 RULES = [
     function
-    for module in (durability, delivery, order, copies, outcomes, erasure, statuses, progress)
+    for module in MODULES
     for name, function in vars(module).items()
     if name.startswith("find_")
 ]

@@ -2,12 +2,11 @@
 
 from itertools import combinations
 
-from .record import may_have_expired
-
 
 def summarize_note(item):
     attachments = [(a["name"], a.get("sha256") or a["digest"]) for a in item.get("attachments", [])]
-    return item.get("digest"), item["destination"], item["priority"], attachments
+    names = ("digest", "destination", "priority", "in_reply_to", "corrects")
+    return [item.get(name) for name in names], attachments
 
 
 def find_wrong_notes(record):
@@ -21,24 +20,42 @@ def find_wrong_notes(record):
         calls = record.sends.get(note.first.get("digest"))
         expected = calls[0]["request"] if calls else note.first
         for _, _, item in entry.list_versions(kind="message"):
-            is_same_reply = item.get("in_reply_to") == expected.get("in_reply_to")
-            if summarize_note(item) != summarize_note(expected) or not is_same_reply:
+            if summarize_note(item) != summarize_note(expected):
                 yield note, entry, item
 
 
 def is_successor(record, first, second):
-    """Returns whether a colleague's copy lets `second` end the initial quarantine of `first`."""
+    """Returns whether an acceptance or a colleague's copy lets `second` end a quarantine.
+
+    Only a revocation can quarantine a note that was listed as a message.
+    """
     item, message_id = first.get_item(second.latest), second.first["message_id"]
     kinds = {("quarantined", "message"), ("quarantined", "deleted"), ("deleted", "deleted")}
+    is_revoked = record.get_revocation_time(first.first["sender"]) < second.latest
+    note = record.notes.get(message_id)
+    is_accepted = record.list_effective_calls(
+        "accept", message_id, second.latest
+    ) or record.list_effective_calls(
+        "accept_retraction", note and note.first.get("retracts"), second.latest
+    )
+    has_colleague = any(
+        other.node != second.node and other.earliest < second.latest
+        for other in record.showings[message_id]
+    )
     return (
         (item.get("kind"), second.first["kind"]) in kinds
         and (first.node, item["message_id"]) == (second.node, message_id)
         and item["index"] == second.first.get("accepted_from")
-        and not first.list_versions(kind="message")
-        and any(
-            other.node != second.node and other.earliest < second.latest
-            for other in record.showings[message_id]
-        )
+        and (not first.list_versions(kind="message") or is_revoked)
+        and (is_accepted or has_colleague)
+    )
+
+
+def is_descendant(record, first, last):
+    """Decisions can end a quarantine more than once."""
+    return is_successor(record, first, last) or any(
+        is_successor(record, first, entry) and is_descendant(record, entry, last)
+        for entry in record.showings[first.first["message_id"]]
     )
 
 
@@ -47,12 +64,12 @@ def find_duplicates(record):
     for entries in record.showings.values():
         for first, second in combinations(entries, 2):
             if first.first["destination"] == record.facility:
-                is_allowed = not first.get_item(second.latest) or is_successor(
-                    record, first, second
-                )
+                is_allowed = not first.get_item(second.latest)
             else:
                 is_allowed = record.is_rolled_back(first.node, first.latest, second)
-            if first.node == second.node and not is_allowed:
+            if first.node == second.node and not (
+                is_allowed or is_descendant(record, first, second)
+            ):
                 yield first, second
 
 
@@ -93,38 +110,6 @@ def find_wrong_retraction_marks(record):
             yield node, target
         if "retracted_by" in item and not record.list_events("retract", id=message_id):
             yield node, item
-
-
-def may_be_restored(record, note, time):
-    """Returns whether, by `time`, `note` expired and a member's backup may have held it back."""
-    if not note or note.first["destination"] != record.facility or not may_have_expired(note, time):
-        return False
-    for member in record.list_receivers(record.facility):
-        if record.list_losses(member, end=time, kind="restore"):
-            (backup,) = record.list_events("disk", node=member, kind="backup")
-            entries = [entry for entry in record.list_showings(note) if entry.node == member]
-            has_entry = any(entry.get_item(backup["end"]) for entry in entries)
-            if note.earliest < backup["end"] and not has_entry:
-                return True
-    return False
-
-
-def find_wrong_quarantines(record):
-    for entry in record.entries:
-        for version in entry.list_versions(kind="quarantined"):
-            note = record.notes.get(entry.first["message_id"])
-            if entry.first["kind"] == "quarantined" and may_be_restored(record, note, entry.latest):
-                continue
-            if version.latest < record.get_revocation_time(entry.first["sender"]):
-                # A counter can prove that its device has forgotten some revocation.
-                has_loss = record.list_losses(entry.node, end=version.latest)
-                if not has_loss or entry.first["sender_status"] != "unverified":
-                    yield entry
-        if entry.first["kind"] == "message":
-            note = record.notes.get(entry.first["message_id"])
-            is_later = note and note.earliest > record.get_revocation_time(note.node)
-            if is_later and entry.first["sender_status"] == "revoked":
-                yield note, entry
 
 
 def find_wrong_content(record):

@@ -86,14 +86,24 @@ def find_early_expiries(record):
             yield note, version.latest, version.item["state"]
 
 
+def find_early_missing_attachments(record):
+    for note, entry in record.list_shown_notes():
+        for _, time, item in entry.list_versions():
+            states = [attachment["state"] for attachment in item.get("attachments", [])]
+            if "missing" in states and not may_have_expired(note, time):
+                yield note, entry, time
+
+
 def has_failure_cause(record, note, version):
     party, _, cause = version.item["reason"].partition("_")
     if party == "sender":
         # A replaced handset also reports sender_revoked.
         return cause == "revoked" and record.is_withdrawn(note.node, version.latest)
     if cause != "reset":
-        kind = {"revoked": "revoke", "replaced": "replace"}.get(cause)
-        return record.get_roster_time(kind, note.first["destination"]) < version.latest
+        # A retired destination also counts as revoked.
+        kinds = {"revoked": ["revoke", "retire"], "replaced": ["replace"]}.get(cause, [])
+        destination = note.first["destination"]
+        return any(record.get_roster_time(kind, destination) < version.latest for kind in kinds)
     return may_address_earlier_incarnation(record, note, version.latest)
 
 

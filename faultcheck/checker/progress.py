@@ -16,7 +16,7 @@ def list_final_items(record, view):
 
 
 def list_enrolled_nodes(record):
-    return [node for node in record.polls if record.get_roster_time("revoke", node) == inf]
+    return [node for node in record.polls if record.get_withdrawal_time(node) == inf]
 
 
 def list_attachment_states(item):
@@ -65,6 +65,7 @@ def list_unavailable_intervals(record, holder, member):
     ]
     for node in (holder, member):
         intervals.append((record.get_roster_time("remove", node), inf))
+        intervals.append((record.get_withdrawal_time(node), inf))
         if node not in record.settings["members"]:
             intervals.append((0, record.get_roster_time("add", node)))
         for loss in record.list_losses(node, kind="replace"):
@@ -110,6 +111,7 @@ def find_unreplicated_notes(record):
     for note in record.notes.values():
         if note.first["destination"] == record.facility:
             entries = [e for e in record.list_showings(note) if e.node in members and e.get_item()]
+            entries = [entry for entry in entries if "accepted_as" not in entry.get_item()]
             states = {summarize_state(entry.get_item()) for entry in entries}
             is_replicated = len(entries) == len(members) and len(states) == 1
             if (entries or note.list_versions(replication="confirmed")) and not is_replicated:

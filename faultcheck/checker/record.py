@@ -6,7 +6,7 @@ from math import inf
 from .timeline import Timeline, Version
 
 NO_ANSWER = 0
-VIEWS = ("inbox", "outbox", "files", "alerts")
+VIEWS = ("inbox", "outbox", "files", "alerts", "feed")
 
 
 class Record:
@@ -31,6 +31,9 @@ class Record:
         self.sends = defaultdict(list)
         for call in self.events["send"]:
             self.sends[call["request"]["digest"]].append(call)
+        self.posts = defaultdict(list)
+        for post in self.events["post"]:
+            self.posts[post["payload"].get("message_id")].append(post)
         self.cancellation_times = {
             note: version.latest
             for note, version in self.list_note_versions(state="cancelled")[::-1]
@@ -46,11 +49,20 @@ class Record:
         self.polls[node].append(poll)
         for view in VIEWS:
             for key, item in poll[view].items():
+                if view == "inbox" and not item and poll.get("is_locked"):
+                    item = self.infer_tombstone(self.timelines[view][node, key], poll["end"])
                 version = Version(earliest, poll["end"], item)
                 if (node, key) in self.timelines[view]:
                     self.timelines[view][node, key].versions.append(version)
                 else:
                     self.timelines[view][node, key] = Timeline(node, version)
+
+    def infer_tombstone(self, entry, time):
+        """The export of a locked handset omits deleted entries."""
+        if self.is_erased(entry.node, entry.latest, time):
+            return None
+        names = entry.get_item().keys() - {"digest", "attachments", "retracted_by", "disputed_by"}
+        return {name: entry.get_item()[name] for name in names} | {"kind": "deleted"}
 
     def narrow_save_time(self, note):
         calls = [
@@ -98,11 +110,14 @@ class Record:
         events = self.list_events("roster", kind="revoke", node=node)
         return min((event.get("signing_time", event["end"]) for event in events), default=inf)
 
+    def get_withdrawal_time(self, node):
+        return min(self.get_roster_time(kind, node) for kind in ("revoke", "retire"))
+
     def is_withdrawn(self, node, time):
-        """Returns whether the handset that `node` has at `time` is revoked or replaced."""
+        """Returns whether the handset that `node` has at `time` is revoked, retired or replaced."""
         has_successor = self.get_roster_time("replace", node) < time
         is_successor = self.list_losses(node, end=time, kind="replace")
-        return self.get_roster_time("revoke", node) < time or has_successor and not is_successor
+        return self.get_withdrawal_time(node) < time or has_successor and not is_successor
 
     def list_receivers(self, destination, is_final=False):
         """Returns the devices that ever receive for `destination`, or that do so at the end."""
@@ -110,7 +125,11 @@ class Record:
             return [destination]
         added = [event["node"] for event in self.list_events("roster", kind="add")]
         members = self.settings["members"] + added
-        return [m for m in members if not is_final or self.get_roster_time("remove", m) == inf]
+        return [m for m in members if not is_final or self.is_final_receiver(m, destination)]
+
+    def is_final_receiver(self, node, destination):
+        is_removed = destination == self.facility and self.get_roster_time("remove", node) < inf
+        return not is_removed and self.get_withdrawal_time(node) == inf
 
     def list_showings(self, note, time=inf):
         """Returns the inbox entries that may have shown `note` by `time`."""
@@ -128,6 +147,11 @@ class Record:
             for previous, version in zip(timeline.versions, timeline.versions[1:]):
                 if not self.list_losses(timeline.node, version.earliest, version.latest):
                     yield timeline, previous.item or {}, version
+
+    def list_effective_calls(self, operation, message_id, time=inf):
+        """Returns the calls that may have taken effect by `time`."""
+        calls = self.list_events(operation, id=message_id)
+        return [c for c in calls if c["status"] in (200, NO_ANSWER) and c["start"] < time]
 
     def may_be_deleted(self, operation, message_id, time=inf):
         calls = self.list_events(operation, id=message_id)

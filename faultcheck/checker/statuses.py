@@ -6,6 +6,7 @@ from .record import NO_ANSWER
 
 # These answer 409 in a state that can change between the client's poll and its call.
 CONDITIONAL_OPERATIONS = {"cancel", "retract", "delete_sent", "export", "handover", "read_title"}
+DECISIONS = {"accept", "accept_retraction", "reject_retraction"}
 RESTARTS = {"kill", "reboot", "backup", "restore", "wipe", "replace"}
 # A process listens before it has opened its device.
 STARTUP_DETAIL = "no device is served under this path"
@@ -81,6 +82,22 @@ def has_incomplete_original(record, call):
     )
 
 
+def may_be_decided(record, call):
+    """Returns whether the entry may have stopped waiting for the decision since its poll."""
+    entries = [entry for entry in record.showings[call["id"]] if entry.node == call["node"]]
+    later_polls = (
+        poll["end"] for poll in record.polls[call["node"]] if poll["start"] > call["end"]
+    )
+    interval = call | {"end": next(later_polls, call["end"])}
+    return any(
+        item["kind"] != "quarantined"
+        if call["operation"] == "accept"
+        else "disputed_by" not in item
+        for entry in entries
+        for item in list_items_during(entry, interval)
+    )
+
+
 def has_coded_cause(record, call):
     node, time, request = call["node"], call["end"], call["request"]
     match call["answer"].get("code"):
@@ -88,7 +105,9 @@ def has_coded_cause(record, call):
             return record.is_withdrawn(node, time)
         case "destination_revoked":
             request = record.notes[call["id"]].first if "id" in call else request
-            return record.get_roster_time("revoke", request["destination"]) < time
+            return record.get_withdrawal_time(request["destination"]) < time
+        case "notes_locked":
+            return record.get_revocation_time(node) < time
         case "answered_note_missing":
             entries = [e for e in record.showings[request["in_reply_to"]] if e.node == node]
             is_deleted = record.may_be_deleted("delete_entry", request["in_reply_to"], time)
@@ -111,7 +130,11 @@ def has_cause(record, call):
         return not polls[-1]["roster_current"]
     if status == 409 and call["operation"] in CONDITIONAL_OPERATIONS:
         return True
-    if status == 403 and call["operation"] == "import":
+    if status == 409 and call["operation"] in DECISIONS:
+        return may_be_decided(record, call) or follows_disk_loss(record, call)
+    if status == 400 and call["operation"] == "handover":
+        return record.get_withdrawal_time(call["request"]["device_id"]) < time
+    if status == 403 and call["operation"] == "import" and "code" not in call["answer"]:
         destination = record.notes[call["id"]].first["destination"]
         return bool(record.list_losses(destination, end=time, kind="replace"))
     if status == 404:

@@ -13,7 +13,7 @@ def main():
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument("--launcher", type=Path, default="cli/target/vikela/bin/vikela")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--first-port", type=int, default=28000, help="of 88 on loopback")
+    parser.add_argument("--first-port", type=int, default=28000, help="of 95 on loopback")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.output_directory.mkdir(parents=True)
@@ -22,6 +22,8 @@ def main():
     try:
         Run(cluster, options.seed).record_phases()
     finally:
+        for forwarder in cluster.forwarders.values():
+            forwarder.stop_process()
         for node in cluster.nodes.values():
             # The lock stays held, so that no fault starts the process again.
             node.lock.acquire()

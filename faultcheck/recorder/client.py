@@ -1,20 +1,28 @@
 """Records the calls to one node, and the changes between its successive listings."""
 
+import json
+import subprocess
 import threading
+import zipfile
 
+from .change_feed import ChangeFeed
 from .event_log import summarize_content
 from .node import NO_ANSWER, wait_until
 
 # A change of these fields alone is not recorded.
 VOLATILE_FIELDS = dict.fromkeys(["age_s", "min_age_s", "recent_receipt_delays_s"])
+LOCKED_PATHS = ["/v1/inbox", "/v1/inbox/search", "/v1/changes", "/v1/drafts", "/v1/archive"]
 
 
 class Client:
-    def __init__(self, node, log, prober):
-        self.node = node
-        self.log = log
-        self.prober = prober
-        self.views = {"inbox": {}, "outbox": {}, "files": {}, "alerts": {}}
+    def __init__(self, cluster, name):
+        self.cluster = cluster
+        self.node = cluster.nodes[name]
+        self.log = cluster.log
+        self.feed = ChangeFeed(self.read_json)
+        self.views = {"inbox": {}, "outbox": {}, "files": {}, "alerts": {}, "feed": {}}
+        # The state of the locked handset at its last export, and the exported inbox and outbox.
+        self.last_export = None, None
         self.change_time = 0
         self.request_lock = threading.RLock()
         self.poll_lock = threading.RLock()
@@ -46,13 +54,54 @@ class Client:
                 return items
             items += summarize_content(page[field])
 
+    def read_unlocked_notes(self):
+        """Returns the inbox, the outbox and further fields of the poll."""
+        self.feed.read_changes()
+        inbox = self.read_pages("/v1/inbox", "entries")
+        fields = {"is_feed_current": not self.feed.read_changes()}
+        outbox = self.read_pages("/v1/messages", "messages")
+        if self.read_json("/v1/status")["notes_locked"]:
+            raise ConnectionError("the handset locked its notes during the poll")
+        return inbox, outbox, fields
+
+    def read_locked_notes(self, epoch):
+        """As `read_unlocked_notes`, from an export with the programme's key."""
+        notes = self.read_pages("/v1/messages", "messages")
+        state = epoch, [note | VOLATILE_FIELDS for note in notes]
+        if state != self.last_export[0]:
+            self.last_export = state, self.export_notes()
+        statuses = [self.node.call_api("GET", path)[0] for path in LOCKED_PATHS]
+        is_readable = 200 in statuses or any("digest" in note for note in notes)
+        # Only a fault changes the epoch, and a restore can end the lock.
+        if self.read_json("/v1/status")["epoch"] != epoch:
+            raise ConnectionError("the handset restarted during the poll")
+        return *self.last_export[1], {"is_locked": True, "is_readable": is_readable}
+
+    def export_notes(self):
+        archive_file = self.node.home / "locked.zip"
+        archive_file.unlink(missing_ok=True)
+        try:
+            self.cluster.run_command(
+                *("inbox", "-d", self.node.data_directory, "--export", archive_file),
+                *("--program-key", "program/program.key"),
+            )
+        except subprocess.CalledProcessError as error:
+            raise ConnectionError(f"the export exited with status {error.returncode}") from error
+        with zipfile.ZipFile(archive_file) as archive:
+            logs = [json.loads(archive.read(f"{name}.json")) for name in ("inbox", "outbox")]
+        return summarize_content(logs)
+
     def poll_node(self):
         """Records each changed item, or null for a removed one. Returns False if a call fails."""
         with self.poll_lock:
             start = self.log.get_time()
             try:
-                inbox = self.read_pages("/v1/inbox", "entries")
-                outbox = self.read_pages("/v1/messages", "messages")
+                status = self.read_json("/v1/status")
+                inbox, outbox, poll_fields = (
+                    self.read_locked_notes(status["epoch"])
+                    if status["notes_locked"]
+                    else self.read_unlocked_notes()
+                )
                 files = self.read_json("/v1/files?limit=1000")["files"]
                 alerts = self.read_json("/v1/alerts")["alerts"]
                 status = self.read_json("/v1/status")
@@ -63,14 +112,16 @@ class Client:
                 "outbox": {item["message_id"]: item for item in outbox},
                 "files": {item["sha256"]: item for item in files},
                 "alerts": {item["alert_id"]: item for item in alerts},
+                "feed": self.feed.notes,
             }
             fields = {name: find_changes(self.views[name], views[name]) for name in views}
             if any(fields.values()):
                 self.change_time = start
             fields |= {name: status[name] for name in ("incarnation", "epoch", "roster_current")}
             fields["commit_count"] = status["storage"]["commit_count"]
+            fields |= poll_fields | {"feed_restart_count": self.feed.restart_count}
             self.log.append_event("poll", node=self.node.name, start=start, **fields)
-            self.prober.request_probes(fields["outbox"].values(), start)
+            self.cluster.prober.request_probes(fields["outbox"].values(), start)
             self.views = views
             return True
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import topology
 from .client import Client
 from .event_log import EventLog
+from .forwarders import Forwarder, WebhookServer
 from .network import Network
 from .node import Node
 from .probes import AttachmentProber
@@ -24,15 +25,20 @@ class Cluster:
         }
         self.log = EventLog(self.directory / "record.jsonl")
         self.prober = AttachmentProber(self.nodes, self.log)
-        self.clients = {
-            name: Client(node, self.log, self.prober) for name, node in self.nodes.items()
-        }
+        self.clients = {name: Client(self, name) for name in topology.DEVICES}
+        self.webhook = WebhookServer(ports["webhook"], self.log)
+        self.forwarders = {name: Forwarder(self, name) for name in topology.FORWARDERS}
         self.started_names = set()
 
+    def create_environment(self):
+        return os.environ | {
+            "XDG_STATE_HOME": str(self.directory.resolve() / "state"),
+            "JAVA_OPTS": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+        }
+
     def run_command(self, *arguments):
-        environment = os.environ | {"XDG_STATE_HOME": str(self.directory.resolve() / "state")}
         command = [self.launcher, *arguments]
-        return subprocess.check_output(command, cwd=self.directory, env=environment)
+        return subprocess.check_output(command, cwd=self.directory, env=self.create_environment())
 
     def create_program(self):
         rows = {

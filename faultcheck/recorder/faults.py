@@ -46,6 +46,16 @@ class FaultInjector:
             with self.cluster.network.impair_links(kind, links):
                 time.sleep(duration_s)
 
+    def stop_webhook(self, duration_s):
+        with self.record_fault("webhook_outage", [], is_exclusive=False):
+            self.cluster.webhook.outage_count += 1
+            time.sleep(duration_s)
+            self.cluster.webhook.outage_count -= 1
+
+    def kill_forwarder(self, name):
+        with self.record_fault("forwarder_kill", [], is_exclusive=False):
+            self.cluster.forwarders[name].kill_process()
+
     def step_clocks(self, names, offset_s, duration_s):
         with self.record_fault("clock_step", names, is_exclusive=False):
             for name in names:

@@ -53,7 +53,7 @@ class AttachmentProber:
                 self.complete_paths[name].add(path)
                 fields = {"node": name, "id": message_id, "start": request_time}
                 self.log.append_event("probe", **fields, **summarize_content(content))
-            return status in (200, 404)
+            return status in (200, 403, 404)
 
         if path not in self.complete_paths[name]:
             wait_until(attempt_probe, f"{name} answers GET {path}")

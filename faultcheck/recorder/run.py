@@ -55,11 +55,11 @@ class Run:
             client.poll_node()
 
     def wait_for_quiescence(self):
-        log, clients = self.cluster.log, self.cluster.clients.values()
+        log, sources = self.cluster.log, [*self.cluster.clients.values(), self.cluster.webhook]
         change_time = log.get_time()
         while log.get_time() < change_time + QUIET_PERIOD_S:
             time.sleep(POLL_INTERVAL_S)
-            change_time = max(change_time, *(client.change_time for client in clients))
+            change_time = max(change_time, *(source.change_time for source in sources))
 
     def record_phases(self):
         cluster, log = self.cluster, self.cluster.log
@@ -69,9 +69,11 @@ class Run:
             facility=topology.FACILITY,
             members=topology.INITIAL_MEMBERS,
             copy_limit=topology.COPY_LIMIT,
+            forwarders=topology.FORWARDERS,
         )
         cluster.create_program()
         probers = [start_task(0, cluster.prober.run_probes, name) for name in topology.MEMBERS]
+        supervisors = [start_task(0, f.supervise_process) for f in cluster.forwarders.values()]
         end_time = log.get_time() + LOAD_DURATION_S
         devices = [start_task(0, self.run_device, name, end_time) for name in topology.DEVICES]
         schedule = create_schedule(FaultInjector(cluster), Random(self.seed))
@@ -90,7 +92,9 @@ class Run:
             workload.read_paths.clear()
             workload.read_attachments()
         cluster.prober.stop_probes()
-        for task in probers:
+        for forwarder in cluster.forwarders.values():
+            forwarder.stop_process()
+        for task in probers + supervisors:
             task.result()
         for snapshot in [task.result() for task in snapshots] + [take_snapshot(cluster)]:
             record_snapshot(cluster, *snapshot)

@@ -1,6 +1,14 @@
 """Draws the faults of a run."""
 
-from .topology import DEVICES, DIRECTED_LINKS, FACILITY, LATE_DEVICE, MACHINES
+from .topology import (
+    DEVICES,
+    DIRECTED_LINKS,
+    FACILITY,
+    FORWARDERS,
+    LATE_DEVICE,
+    MACHINES,
+    REVOKED_WORKER,
+)
 
 LOAD_DURATION_S = 133
 CLOCK_OFFSETS_S = [3 * 86400, 30 * 86400, -2 * 3600, -400 * 86400]
@@ -47,11 +55,18 @@ def create_schedule(injector, random):
     for kind, name, command, earliest_s in [
         ("add", "m4", f"facility add program {FACILITY} m4", 20),
         ("move", "w3", "edit program w3 --village south", 40),
-        ("revoke", "w6", "revoke program w6", 50),
+        ("revoke", REVOKED_WORKER, f"revoke program {REVOKED_WORKER}", 50),
+        ("revoke", "m5", "revoke program m5", 60),
+        ("retire", "w2", "retire program w2", 90),
         ("remove", "m3", f"facility remove program {FACILITY} m3", 70),
     ]:
         window = {"earliest_s": earliest_s, "latest_s": earliest_s + 30}
-        add_fault(injector.edit_device, kind, name, command, **window)
+        time_s = add_fault(injector.edit_device, kind, name, command, **window)
+        if name == REVOKED_WORKER:
+            # A forwarded note is never quarantined, so the revocation must find unforwarded ones.
+            schedule.append((time_s - 15, injector.stop_webhook, (25,)))
+    for name in FORWARDERS * 3:
+        add_fault(injector.kill_forwarder, name)
 
     names.remove(replaced_name)
     restore_times = {}

@@ -4,7 +4,15 @@ import base64
 import time
 
 from .markers import create_body, read_marker
-from .topology import DEVICES, DIRECTED_LINKS, FACILITY, PUBLISHER, WORKERS, list_neighbors
+from .topology import (
+    DEVICES,
+    DIRECTED_LINKS,
+    FACILITY,
+    PUBLISHER,
+    REVOKED_WORKER,
+    WORKERS,
+    list_neighbors,
+)
 
 NOTES_PER_S = 16
 WORKER_SHARE = 0.7
@@ -36,7 +44,9 @@ class Workload:
             self.send_note: 1,
             self.cancel_note: 0.1,
             self.repeat_note: 0.1,
-            self.retract_note: 0.02,
+            self.retract_note: 0.4 if self.name == REVOKED_WORKER else 0.02,
+            self.accept_note: 0.25,
+            self.decide_dispute: 0.4,
             self.delete_sent_note: 0.05,
             self.delete_entry: 0.15,
             self.mark_entry: 0.2,
@@ -77,6 +87,10 @@ class Workload:
         if entry and random.random() < reply_probability:
             request["destination"] = entry.get("reply_to", entry["sender"])
             request["in_reply_to"] = entry["message_id"]
+        elif random.random() < (0.2 if self.name == REVOKED_WORKER else 0.06):
+            note = self.choose_item("outbox", deleted=False)
+            if note and "retracts" not in note and note["state"] != "cancelled":
+                request |= {"destination": note["destination"], "corrects": note["message_id"]}
         if random.random() < 0.12:
             request["attachments"] = [
                 self.create_content(random.choice(ATTACHMENT_SIZES)) | {"name": f"{index}.jpg"}
@@ -109,8 +123,8 @@ class Workload:
         if note := self.choose_item("outbox"):
             self.call_note("delete_sent", "DELETE", note)
 
-    def call_entry(self, operation, method, entry, body=None, **fields):
-        path = f"/v1/inbox/{entry['index']}?device_epoch={entry['device_epoch']}"
+    def call_entry(self, operation, method, entry, body=None, suffix="", **fields):
+        path = f"/v1/inbox/{entry['index']}{suffix}?device_epoch={entry['device_epoch']}"
         self.client.send_request(operation, method, path, body, id=entry["message_id"], **fields)
 
     def delete_entry(self):
@@ -130,6 +144,17 @@ class Workload:
     def mark_entry(self):
         if entry := self.choose_item("inbox", kind="message"):
             self.call_entry("mark", "PATCH", entry, {"read": True})
+
+    def accept_note(self):
+        entry = self.choose_item("inbox", kind="quarantined")
+        if entry and "accepted_as" not in entry and "retracts" not in entry:
+            self.call_entry("accept", "POST", entry, suffix="/accept")
+
+    def decide_dispute(self):
+        entries = [entry for entry in self.client.views["inbox"].values() if "disputed_by" in entry]
+        if entries:
+            entry, action = self.random.choice(entries), self.random.choice(["accept", "reject"])
+            self.call_entry(f"{action}_retraction", "POST", entry, suffix=f"/{action}-retraction")
 
     def read_attachments(self):
         for entry in self.client.views["inbox"].values():

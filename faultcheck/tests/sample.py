@@ -15,7 +15,9 @@ class Sample:
         self.incarnations = dict.fromkeys(NODES, 1)
         self.epochs = dict.fromkeys(NODES, 1)
         self.commit_counts = dict.fromkeys(NODES, 0)
-        self.add_event("begin", facility="ward", members=["m1", "m2"], copy_limit=3)
+        self.add_event(
+            "begin", facility="ward", members=["m1", "m2"], copy_limit=3, forwarders=["b"]
+        )
         self.poll_nodes()
 
     def add_event(self, event_type, **fields):
@@ -30,6 +32,7 @@ class Sample:
     def add_poll(self, node, **fields):
         status = {"incarnation": self.incarnations[node], "epoch": self.epochs[node]}
         status["commit_count"] = self.commit_counts[node]
+        status["feed_restart_count"] = 0
         fields = {view: {} for view in VIEWS} | status | {"roster_current": True} | fields
         for view in VIEWS:
             self.views[node][view] |= fields[view]
@@ -72,6 +75,12 @@ class Sample:
         item = self.notes[message_id] | {"state": state, "min_age_s": 0} | fields
         self.add_poll("a", outbox={message_id: item})
         self.poll_nodes()
+
+    def post_note(self, node, message_id, status=200, sha256=None, key=None, **fields):
+        payload = self.notes[message_id] | {"kind": "message", "sender": "a"} | fields
+        identity = f"{message_id} {payload['kind']}"
+        fields = {"key": key or identity, "sha256": sha256 or identity, "payload": payload}
+        self.add_event("post", node=node, status=status, **fields)
 
     def show_note(self, node, message_id, kind="message", **fields):
         note = self.notes[message_id]

@@ -1,13 +1,13 @@
-from faultcheck.checker import delivery
+from faultcheck.checker import delivery, revocation
 
 from ..sample import PHOTO
 from . import check_rule
 
 
 @check_rule(delivery.find_wrong_notes, {}, {"digest": "2"}, {"sender": "b"}, {"attachments": []})
-@check_rule(delivery.find_wrong_notes, {}, {"node": "m1"}, {"in_reply_to": "2"})
+@check_rule(delivery.find_wrong_notes, {}, {"node": "m1"}, {"in_reply_to": "2"}, {"corrects": "2"})
 @check_rule(delivery.find_wrong_retraction_marks, {}, {"retracted_by": "2"})
-@check_rule(delivery.find_wrong_quarantines, {}, {"kind": "quarantined"})
+@check_rule(revocation.find_wrong_quarantines, {}, {"kind": "quarantined"})
 def show_note(sample, fields):
     sample.send_note("1", attachments=[PHOTO])
     sample.show_note(**{"node": "b", "message_id": "1"} | fields)
@@ -61,10 +61,21 @@ def show_original_after_repeat(sample, repeat_indexes):
     {"successor_kind": "quarantined"},
     {"colleagues": []},
 )
+@check_rule(
+    delivery.find_duplicates,
+    {"kinds": ["message", "quarantined"], "colleagues": [], "steps": "revoke accept"},
+    {"kinds": ["message", "quarantined"], "colleagues": [], "steps": "revoke"},
+    {"kinds": ["message", "quarantined"], "colleagues": [], "steps": "accept"},
+    {"kinds": ["message"], "colleagues": [], "steps": "revoke accept"},
+)
 def show_successor(sample, values):
     sample.send_note("1", "ward")
     for kind in values.get("kinds", ["quarantined"]):
         sample.show_note("m1", "1", kind, index=1)
+    if "revoke" in values.get("steps", ""):
+        sample.add_event("roster", kind="revoke", node="a")
+    if "accept" in values.get("steps", ""):
+        sample.add_call("accept", "m1", 200, id="1")
     for colleague in values.get("colleagues", ["m2"]):
         sample.show_note(colleague, "1")
     kind = values.get("successor_kind", "message")
@@ -98,62 +109,6 @@ def retract_note(sample, fields):
     sample.send_note("2", retracts="1")
     sample.show_note("b", "1", **fields)
     sample.show_note("b", "2")
-
-
-@check_rule(delivery.find_wrong_quarantines, "quarantined", "message")
-def show_revoked_note(sample, kind):
-    sample.add_event("roster", kind="revoke", node="a")
-    sample.send_note("1")
-    sample.show_note("b", "1", kind, sender_status="revoked")
-
-
-@check_rule(delivery.find_wrong_quarantines, ("send sign show", "message"))
-@check_rule(
-    delivery.find_wrong_quarantines,
-    ("send sign show", "quarantined"),
-    ("sign send show", "message"),
-    ("send show sign", "quarantined"),
-)
-def show_note_during_revocation_command(sample, values):
-    steps, kind = values
-    sample.add_event("roster", kind="revoke", node="a")
-    revocation = sample.events[-1]
-    actions = {
-        "send": lambda: sample.send_note("1"),
-        "sign": lambda: revocation.update(signing_time=sample.time + 0.75),
-        "show": lambda: sample.show_note("b", "1", kind, sender_status="revoked"),
-    }
-    for step in steps.split():
-        actions[step]()
-
-
-@check_rule(delivery.find_wrong_quarantines, {"node": "m2"})
-@check_rule(
-    delivery.find_wrong_quarantines,
-    {},
-    {"ttl_s": 1000},
-    {"destination": "m1"},
-    {"restored_node": "carrier"},
-    {"steps": "send backup quarantine"},
-    {"steps": "send backup wipe quarantine"},
-    {"steps": "backup send restore quarantine"},
-    {"steps": "send backup quarantine restore"},
-    {"steps": "send show backup restore quarantine"},
-    {"steps": "send backup restore show quarantine"},
-)
-def quarantine_restored_note(sample, values):
-    node, restored_node = values.get("node", "m1"), values.get("restored_node", "m1")
-    destination, ttl_s = values.get("destination", "ward"), values.get("ttl_s", 1)
-    actions = {
-        "send": lambda: sample.send_note("1", destination, ttl_s=ttl_s),
-        "backup": lambda: sample.save_backup(restored_node),
-        "restore": lambda: sample.lose_disk(restored_node, "restore"),
-        "wipe": lambda: sample.lose_disk(restored_node),
-        "show": lambda: sample.show_note(node, "1", index=1),
-        "quarantine": lambda: sample.show_note(node, "1", "quarantined", index=1),
-    }
-    for step in values.get("steps", "send backup restore quarantine").split():
-        actions[step]()
 
 
 @check_rule(delivery.find_wrong_content, "photo", "truncated")

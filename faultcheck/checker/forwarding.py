@@ -1,0 +1,132 @@
+"""A webhook gets every valid note, in each sender's order, with equal bytes under each key."""
+
+from collections import defaultdict
+from math import inf
+
+from .order import is_listed_before, list_predecessors
+from .revocation import list_final_notes
+from .statuses import RESTARTS, list_items_during
+
+KILLED_STATUS = -9
+# The kind of notice that each field of an entry requires.
+NOTICE_KINDS = {
+    "corrects": "correction",
+    "repeat_of": "repeat",
+    "rejected_retraction": "retraction_rejection",
+}
+
+
+def list_posts(record, message_id, kind, **fields):
+    posts = record.posts[message_id]
+    return [p for p in posts if p["payload"]["kind"] == kind and fields.items() <= p.items()]
+
+
+def is_valid(item):
+    return bool(item) and item["kind"] == "message" and "disputed_by" not in item
+
+
+def find_changed_posts(record):
+    """A key has one content, and a note has one key."""
+    hashes, keys = defaultdict(set), defaultdict(set)
+    for post in record.events["post"]:
+        payload = post["payload"]
+        hashes[post["key"]].add(post["sha256"])
+        if payload["kind"] == "message" and not payload.get("deleted"):
+            keys[payload["message_id"]].add(post["key"])
+    yield from (key for key, values in (hashes | keys).items() if len(values) > 1)
+
+
+def find_wrong_posts(record):
+    for post in record.events["post"]:
+        payload = post["payload"]
+        if payload["kind"] in ("message", "attachment") and not payload.get("deleted"):
+            note = record.notes.get(payload["message_id"])
+            sent = note.first if note else {}
+            digests = {a["name"]: a["sha256"] for a in sent.get("attachments", [])}
+            expected = (digests | {None: sent.get("digest")}).get(payload.get("name"))
+            if not note or payload["sender"] != note.node or payload["digest"] != expected:
+                yield post
+
+
+def find_posts_of_withheld_notes(record):
+    """A forwarder reads a note again before each attempt, so after its previous post."""
+    previous_times = defaultdict(int)
+    for post in record.events["post"]:
+        node, payload = post["node"], post["payload"]
+        interval = {"start": previous_times[node], "end": post["end"]}
+        previous_times[node] = post["end"]
+        if payload["kind"] == "message" and not payload.get("deleted"):
+            entries = [e for e in record.showings[payload["message_id"]] if e.node == node]
+            items = [item for entry in entries for item in list_items_during(entry, interval)]
+            # An entry can be valid before its first poll, and between two.
+            if items and not any(map(is_valid, items)):
+                if all(entry.latest < interval["start"] for entry in entries):
+                    yield post
+
+
+def find_reordered_posts(record):
+    """An earlier note that its inbox listed first is posted first, unless it is withheld."""
+    for note, entry in record.list_shown_notes():
+        posts = list_posts(record, note.first["message_id"], "message", node=entry.node)
+        for earlier in list_predecessors(record, note) if posts else []:
+            time, earlier_id = posts[0]["end"], earlier.first["message_id"]
+            accepted = list_posts(record, earlier_id, "message", node=entry.node, status=200)
+            if entry.earliest < time and not any(post["end"] < time for post in accepted):
+                for other in record.list_showings(earlier, time):
+                    items = [version.item for version in other.versions if version.earliest < time]
+                    if is_listed_before(other, entry) and all(map(is_valid, items)):
+                        yield entry, time, other
+
+
+def find_skipped_posts(record):
+    for (node, message_id), item in list_final_notes(record).items():
+        if node in record.settings["forwarders"] and is_valid(item):
+            expected = {("message", None)}
+            expected |= {(kind, None) for field, kind in NOTICE_KINDS.items() if field in item}
+            attachments = item.get("attachments", [])
+            expected |= {("attachment", a["name"]) for a in attachments if a["state"] == "complete"}
+            missing = expected - {
+                (post["payload"]["kind"], post["payload"].get("name"))
+                for post in record.posts[message_id]
+                if (post["node"], post["status"]) == (node, 200)
+            }
+            # A forwarder notices only once an hour that an attachment has become `missing`.
+            is_waiting = any(a["state"] in ("pending", "missing") for a in attachments)
+            if missing or "set_aside" in item or not (item.get("forwarded") or is_waiting):
+                yield node, message_id, missing, item.get("forwarded"), item.get("set_aside")
+
+
+def find_outdated_rejections(record):
+    """The receiver's last news of a retracted note is not that its retraction was rejected."""
+    for (node, message_id), item in list_final_notes(record).items():
+        if node in record.settings["forwarders"] and "retracted_by" in item:
+            posts = record.posts[message_id] + record.posts[item["retracted_by"]]
+            new_posts = {}
+            for post in sorted(posts, key=lambda post: post["end"]):
+                if (post["node"], post["status"]) == (node, 200):
+                    if post["payload"]["kind"] not in ("attachment", "correction", "repeat"):
+                        new_posts.setdefault(post["key"], post["payload"]["kind"])
+            if list(new_posts.values())[-1:] == ["retraction_rejection"]:
+                yield node, item
+
+
+def find_false_forwarded_marks(record):
+    for entry in record.entries:
+        versions = entry.list_versions(forwarded=True)
+        if versions and entry.first["message_id"]:
+            posts = list_posts(record, entry.first["message_id"], "message", status=200)
+            if min((post["end"] for post in posts), default=inf) > versions[0].latest:
+                yield entry, versions[0].latest
+
+
+def find_unexplained_exits(record):
+    """A forwarder exits if its node does not answer at its start, or has a new token."""
+    for event in record.events["exit"]:
+        if event["status"] != KILLED_STATUS and not any(
+            event["node"] in fault["nodes"]
+            and fault["start"] < event["end"]
+            and (fault["kind"] == "replace" and event["start"] < fault["end"])
+            | (fault["kind"] in RESTARTS and fault["start"] < event["start"] < fault["end"])
+            for fault in record.events["fault"]
+        ):
+            yield event

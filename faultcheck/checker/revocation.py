@@ -1,0 +1,159 @@
+"""A revoked handset's notes wait for a person, and its own are locked. No other's do."""
+
+from itertools import pairwise
+from math import inf
+
+from .record import may_have_expired
+
+SENDER_STATUSES = {"revoke": "revoked", "retire": "retired"}
+
+
+def list_final_notes(record):
+    """Returns the latest item of each note on each enrolled receiver, by node and id."""
+    return {
+        (entry.node, message_id): entry.get_item()
+        for message_id, entries in record.showings.items()
+        for entry in sorted(entries, key=lambda entry: entry.first["index"])
+        if entry.get_item() and record.is_final_receiver(entry.node, entry.first["destination"])
+    }
+
+
+def may_be_restored(record, note, time):
+    """Returns whether, by `time`, a receiver's backup may have held `note` back at its fence."""
+    if not note:
+        return False
+    # A member waits for another copy until the note has expired.
+    if note.first["destination"] == record.facility and not may_have_expired(note, time):
+        return False
+    for member in record.list_receivers(note.first["destination"]):
+        if record.list_losses(member, end=time, kind="restore"):
+            (backup,) = record.list_events("disk", node=member, kind="backup")
+            entries = [entry for entry in record.list_showings(note) if entry.node == member]
+            has_entry = any(entry.get_item(backup["end"]) for entry in entries)
+            if note.earliest < backup["end"] and not has_entry:
+                return True
+    return False
+
+
+def may_be_suspect(record, node, version):
+    """A counter can prove that its device has forgotten some revocation."""
+    if version.latest >= record.get_revocation_time(version.item["sender"]):
+        return True
+    has_loss = record.list_losses(node, end=version.latest)
+    return bool(has_loss) and version.item["sender_status"] == "unverified"
+
+
+def find_wrong_quarantines(record):
+    for entry in record.entries:
+        note = record.notes.get(entry.first["message_id"])
+        if entry.first["kind"] != "quarantined" or not may_be_restored(record, note, entry.latest):
+            for version in entry.list_versions(kind="quarantined"):
+                if not may_be_suspect(record, entry.node, version):
+                    yield entry
+
+
+def may_be_handled(record, message_id, time):
+    """Returns whether a node may have marked, answered or forwarded the unquarantined note."""
+    calls = record.list_effective_calls("mark", message_id, time)
+    calls = [call for call in calls if (call["answer"] or {}).get("kind") != "quarantined"]
+    calls += [c for c in record.events["send"] if c["request"].get("in_reply_to") == message_id]
+    calls += record.posts[message_id]
+    for call in calls:
+        start = call.get("start", call["end"])
+        items = [e.get_item(start) for e in record.showings[message_id] if e.node == call["node"]]
+        is_quarantined = {item["kind"] for item in items if item} == {"quarantined"}
+        if start < time and (not is_quarantined or record.list_losses(call["node"], end=time)):
+            return True
+    return False
+
+
+def find_missing_quarantines(record):
+    """Only an acceptance makes a retraction valid."""
+    for entry in record.entries:
+        for _, time, item in entry.list_versions(kind="message", sender_status="revoked"):
+            if "retracts" in item:
+                is_valid = record.list_effective_calls("accept_retraction", item["retracts"], time)
+            else:
+                is_valid = record.list_effective_calls(
+                    "accept", item["message_id"], time
+                ) or may_be_handled(record, item["message_id"], time)
+            if not is_valid:
+                yield entry, time
+
+
+def find_wrong_disputes(record):
+    for entry in record.entries:
+        for version in entry.list_versions():
+            item, time = version.item, version.latest
+
+            def has_call(operation):
+                return record.list_effective_calls(operation, item["message_id"], time)
+
+            is_applied = "retracted_by" in item and item["sender_status"] == "revoked"
+            if (
+                (is_applied and not has_call("accept_retraction"))
+                or ("rejected_retraction" in item and not has_call("reject_retraction"))
+                or ("disputed_by" in item and not has_call("retract"))
+                or ("disputed_by" in item and not may_be_suspect(record, entry.node, version))
+            ):
+                yield entry, time
+
+
+def find_ignored_retractions(record):
+    """A quarantined retraction of a revoked handset marks its note."""
+    items = list_final_notes(record)
+    for (node, _), item in items.items():
+        target = items.get((node, item.get("retracts")), {})
+        if item["sender_status"] == "revoked" and "digest" in target:
+            if not target.keys() & {"retracted_by", "disputed_by", "rejected_retraction"}:
+                yield node, target
+
+
+def find_lost_decisions(record):
+    """A decision or a reading stays in force, unless another decision contradicts it."""
+    items = list_final_notes(record)
+    for operation, opposite, is_in_force in [
+        ("accept", None, lambda item: item["kind"] == "message"),
+        ("mark", None, lambda item: item["kind"] == "message" or "retracts" in item),
+        ("accept_retraction", "reject_retraction", lambda item: "retracted_by" in item),
+        ("reject_retraction", "accept_retraction", lambda item: "rejected_retraction" in item),
+    ]:
+        for call in record.list_events(operation, status=200):
+            item = items.get((call["node"], call["id"]), {})
+            if (
+                "digest" in item
+                and not is_in_force(item)
+                and (operation != "mark" or call["answer"].get("kind") == "message")
+                and not record.list_effective_calls(opposite, call["id"])
+                and not record.is_erased(call["node"], call["end"])
+            ):
+                yield operation, call["node"], call["end"], item
+
+
+def find_wrong_sender_statuses(record):
+    for (node, _), item in list_final_notes(record).items():
+        statuses = {
+            status
+            for kind, status in SENDER_STATUSES.items()
+            if record.get_roster_time(kind, item["sender"]) < inf
+        }
+        if record.get_roster_time("replace", item["sender"]) < inf:
+            statuses = {"enrolled", "replaced"}
+        if item["sender_status"] not in (statuses or {"enrolled"}):
+            yield node, item
+
+
+def find_wrong_locks(record):
+    """Only a lost disk ends a lock."""
+    for node, polls in record.polls.items():
+        revocation_time = record.get_revocation_time(node)
+        for previous, poll in pairwise(polls):
+            if poll.get("is_locked"):
+                is_wrong = poll["is_readable"] or poll["end"] < revocation_time
+            else:
+                has_loss = record.list_losses(node, previous["end"], poll["end"])
+                is_wrong = previous.get("is_locked") and not has_loss
+            if is_wrong:
+                yield node, poll["end"]
+        if revocation_time < inf and not polls[-1].get("is_locked"):
+            yield node, "never locked"

@@ -38,31 +38,31 @@ class FacilityReferralIT {
       byte[] photo = new byte[PHOTO_BYTES];
       new Random(1).nextBytes(photo);
       String referralPath = sendNotes(worker, photo);
-      restartNodes(worker);
+      Fleet.restartNodes(worker);
 
       villageLink.startContact();
-      Fleet.waitUntil(() -> getStoredBytes(carrier) >= getStoredBytes(worker));
+      Fleet.waitUntil(() -> carrier.getStoredBytes() >= worker.getStoredBytes());
       villageLink.endContact();
       worker.close();
-      restartNodes(carrier);
+      Fleet.restartNodes(carrier);
 
       clinicLink.startContact();
       Fleet.waitUntil(() -> dayNurse.getInboxCount() > 0);
-      restartNodes(dayNurse, carrier);
+      Fleet.restartNodes(dayNurse, carrier);
       verifyInbox(dayNurse, photo);
 
       memberLink.startContact();
       Fleet.waitUntil(() -> nightNurse.getInboxCount() > 0);
-      restartNodes(nightNurse, dayNurse);
+      Fleet.restartNodes(nightNurse, dayNurse);
       verifyInbox(nightNurse, photo);
       // The second receipts purge every copy but the cancelled note's placeholder.
       Fleet.waitUntil(
           () ->
-              getStoredBytes(carrier) < Fleet.NOTE_BYTES
-                  && getStatusValue(carrier, "relayed_count") == 1);
+              carrier.getStoredBytes() < Fleet.NOTE_BYTES
+                  && carrier.getStatusValue("relayed_count") == 1);
       clinicLink.endContact();
 
-      restartNodes(worker);
+      Fleet.restartNodes(worker);
       villageLink.startContact();
       Fleet.waitUntil(
           () -> worker.getJson(referralPath).path("replication").asText().equals("confirmed"));
@@ -95,27 +95,6 @@ class FacilityReferralIT {
 
   private static String sendNote(NodeProcess worker, NoteRequest request) throws IOException {
     return "/v1/messages/" + worker.getClient().sendMessage(request).path("message_id").asText();
-  }
-
-  private static long getStoredBytes(NodeProcess node) throws IOException {
-    return getStatusValue(node, "stored_bytes");
-  }
-
-  private static long getStatusValue(NodeProcess node, String field) throws IOException {
-    return node.getJson("/v1/status").findValue(field).asLong();
-  }
-
-  /** Kills all {@code nodes}, and then starts them. */
-  private static void restartNodes(NodeProcess... nodes) throws IOException {
-    for (NodeProcess node : nodes) {
-      node.close();
-    }
-    for (NodeProcess node : nodes) {
-      node.startProcess();
-    }
-    for (NodeProcess node : nodes) {
-      node.waitUntilReady();
-    }
   }
 
   private static void verifyInbox(NodeProcess member, byte[] photo) throws IOException {

@@ -72,6 +72,19 @@ final class Fleet implements Closeable {
     }
   }
 
+  /** Kills all {@code nodes}, and then starts them. */
+  static void restartNodes(NodeProcess... nodes) throws IOException {
+    for (NodeProcess node : nodes) {
+      node.close();
+    }
+    for (NodeProcess node : nodes) {
+      node.startProcess();
+    }
+    for (NodeProcess node : nodes) {
+      node.waitUntilReady();
+    }
+  }
+
   ProcessBuilder createCommand(String arguments) {
     List<String> command = new ArrayList<>(List.of(arguments.split(" +")));
     command.add(0, EXECUTABLE.toString());

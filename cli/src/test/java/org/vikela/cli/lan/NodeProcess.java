@@ -100,6 +100,14 @@ final class NodeProcess implements Closeable {
     return client.getJson("/v1/inbox?limit=1").path("last_index").asLong();
   }
 
+  long getStoredBytes() throws IOException {
+    return getStatusValue("stored_bytes");
+  }
+
+  long getStatusValue(String field) throws IOException {
+    return getJson("/v1/status").findValue(field).asLong();
+  }
+
   /** Returns the file's API path. */
   String publishFile(int sizeBytes) throws IOException {
     Path file = Files.write(fleet.getDirectory().resolve("video"), createRandomBytes(sizeBytes));

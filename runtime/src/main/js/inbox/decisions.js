@@ -30,6 +30,9 @@ export function createBulkButton(entry, actionName) {
 
 const postDecision = (entry, suffix) => callApi(getChangePath(entry, suffix), { method: 'POST' });
 
+export const createRejectButton = (entry) =>
+  createActionButton('button.reject', translate('entry.reject'), () => postDecision(entry, '/reject'));
+
 /** Returns the buttons of a note whose retraction is disputed. */
 export function createDisputeButtons(entry) {
   const acceptRetraction = async () => await askConfirmation(translate('dispute.acceptQuestion'),

@@ -9,7 +9,7 @@ import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice } from '../ui/controls.js';
 import { createElement } from '../ui/dom.js';
-import { createBulkButton, createDisputeButtons } from './decisions.js';
+import { createBulkButton, createDisputeButtons, createRejectButton } from './decisions.js';
 import { describeAbsence, describeSetAside, listEntryBadges, listEntryWarnings } from './entry-text.js';
 import { setMarks } from './search.js';
 
@@ -60,18 +60,21 @@ function createAbsenceBody(entry, absence) {
   ];
 }
 
-/** Puts the content of a corrected note behind a link to its correction. */
-function createReplacedContent(entry) {
-  const openCorrection = async () => {
-    const correction = await callIfPresent(`inbox/messages/${entry.corrected_by}`);
+function createCorrectionButton(selector, messageId) {
+  return createActionButton(selector, translate('entry.openCorrection'), async () => {
+    const correction = await callIfPresent(`inbox/messages/${messageId}`);
     if (!correction) {
       throw new Error(translate('entry.correctionDeleted'));
     }
     location.hash = `inbox/${correction.index}`;
-  };
+  });
+}
+
+/** Puts the content of a corrected note behind a link to its correction. */
+function createReplacedContent(entry) {
   return [
     createNotice('danger', translate('entry.replacedWarning')),
-    createActionButton('button.primary.open-correction', translate('entry.openCorrection'), openCorrection),
+    createCorrectionButton('button.primary.open-correction', entry.corrected_by),
     createElement('details.replaced', createElement('summary', translate('entry.showReplaced')), ...createContent(entry)),
   ];
 }
@@ -81,6 +84,7 @@ export function createReceivedParts(entry) {
   const absence = describeAbsence(entry);
   // A disputed retraction is decided on the card of its note.
   const quarantined = entry.kind === 'quarantined' && !entry.retracts;
+  const undecided = quarantined && !entry.accepted_as && !entry.rejected;
   return {
     header: [
       createPerson('h3', entry.sender_name, entry.sender_village),
@@ -90,14 +94,17 @@ export function createReceivedParts(entry) {
     body: absence
       ? createAbsenceBody(entry, absence)
       : [
-        quarantined && !entry.accepted_as && createNotice('danger', translate('entry.quarantineWarning')),
+        quarantined && !entry.accepted_as && createNotice('danger', translate(entry.rejected ? 'entry.rejectedWarning' : 'entry.quarantineWarning')),
         ...createRetractionNotices(entry),
+        entry.disputed_correction && createNotice('danger', translate('dispute.correction', { name: entry.sender_name })),
+        entry.disputed_correction && createCorrectionButton('button.open-disputed-correction', entry.disputed_correction),
         ...listEntryWarnings(entry).map((warning) => createNotice('warning', warning)),
         ...(entry.corrected_by ? createReplacedContent(entry) : createContent(entry)),
         ...(entry.disputed_by ? createDisputeButtons(entry) : []),
         (quarantined || (entry.set_aside && entry.kind === 'message'))
           && createAcceptButton(entry, translate(quarantined ? 'entry.accept' : 'entry.forwardAgain')),
-        quarantined && !entry.accepted_as && createBulkButton(entry, 'acceptNotes'),
+        undecided && entry.sender_status === 'revoked' && createRejectButton(entry),
+        undecided && createBulkButton(entry, 'acceptNotes'),
       ],
     actions: !isDeleted(entry) && createActions(entry, !absence),
   };

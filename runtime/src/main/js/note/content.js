@@ -18,10 +18,10 @@ function createAnswer(answer, attachments) {
 }
 
 /** Puts the answers of each group into a box, so that one after the group's end is not read as part of it. */
-function createAnswers(form, attachments, received) {
+function createAnswers(form, attachments, isValidReceived) {
   const root = createElement('div.answers',
     createUserText('h4', joinParts(form.form_title, form.instance_name)),
-    createNotice('warning', form.is_correction && received && translate('form.correction')),
+    createNotice('warning', form.is_correction && isValidReceived && translate('form.correction')),
     createNotice('danger', form.form_withdrawal && describeWithdrawal('form.withdrawn', form.form_withdrawal.reason)),
     form.form_available === false && createHint(translate('form.unavailable')));
   const groupsByDepth = [root];
@@ -52,7 +52,7 @@ export function createContent(note) {
     .map((attachment) => (note.state === 'cancelled' ? { ...attachment, state: note.state } : attachment));
   const placedNames = new Set(note.form?.answers.map((answer) => answer.attachment));
   return [
-    note.form ? createAnswers(note.form, attachments, note.direction === 'in') : createBody(note),
+    note.form ? createAnswers(note.form, attachments, note.kind === 'message') : createBody(note),
     ...attachments.filter(({ name }) => !placedNames.has(name)).map((attachment) => createAttachment(attachment)),
     note.direction === 'in' && note.attachments_pending && !attachments.some(({ state }) => state === 'pending')
       && createNotice('neutral', translate('attachment.unlisted')),

@@ -417,6 +417,18 @@ paths:
           description: The entry
           content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/reject:
+    post:
+      operationId: rejectInboxEntry
+      summary: Record that a quarantined note of a revoked handset is not genuine. It stays quarantined, and can still be accepted.
+      parameters:
+        - $ref: "#/components/parameters/Index"
+        - $ref: "#/components/parameters/DeviceEpoch"
+      responses:
+        "200":
+          description: The entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/inbox/accept-notes:
     post:
       operationId: acceptNotes
@@ -1455,7 +1467,9 @@ components:
         retracted_by: {type: string, description: The message_id of the retraction of this note}
         disputed_by: {type: string, description: "The message_id of a revoked handset's retraction of this note, which no person has accepted or rejected. Show a warning, and do not forward the note"}
         rejected_retraction: {type: string, description: The message_id of a retraction of this note that a person has rejected}
-        rejected: {const: true, description: This note is a retraction that a person has rejected}
+        retraction_decision: {type: integer, description: "Grows with each decision about that retraction, and is equal on every member"}
+        disputed_correction: {type: string, description: The message_id of a revoked handset's undecided correction of this note}
+        rejected: {const: true, description: A person has rejected this note or retraction}
         corrected_by: {type: string, description: The message_id of the latest note that replaces this one}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}

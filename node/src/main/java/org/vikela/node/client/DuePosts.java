@@ -25,10 +25,7 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
   private record Link(String kind, String field) {}
 
   private static final List<Link> LINKS =
-      List.of(
-          new Link("repeat", "repeat_of"),
-          new Link("correction", "corrects"),
-          new Link("retraction_rejection", "rejected_retraction"));
+      List.of(new Link("repeat", "repeat_of"), new Link("correction", "corrects"));
 
   /**
    * Computes the work for {@code entry}.
@@ -81,6 +78,10 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       LINKS.stream()
           .filter(link -> accepted && entry.has(link.field))
           .forEach(link -> posts.add(Post.ofLink(entry, link.kind, link.field)));
+      // The first acceptance needs no notice, since the retraction's own post states it.
+      if (accepted && entry.path("retraction_decision").asLong() > 1) {
+        posts.add(Post.ofDecision(entry));
+      }
       if ((accepted || row.possiblySaved()) && withdrawnForms.contains(row.form())) {
         posts.add(Post.ofFormWithdrawal(entry));
       }

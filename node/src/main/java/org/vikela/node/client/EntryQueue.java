@@ -48,6 +48,7 @@ final class EntryQueue {
 
     private String resumeCursor;
     private boolean needsEntry;
+    private boolean awaitsFiles;
 
     /** Changes only while the task is not in {@code ready}, which it orders. */
     private boolean hasOnlyFollowUps;
@@ -105,6 +106,7 @@ final class EntryQueue {
     Optional<Post> next =
         due.posts().stream().filter(post -> !deferredKeys.contains(post.key())).findFirst();
     task.needsEntry = due.needsEntry();
+    task.awaitsFiles = due.awaitsFiles();
     ready.remove(task);
     task.hasOnlyFollowUps = next.isEmpty() || !next.get().isOrdered();
     if (task.hasOnlyFollowUps) {
@@ -191,6 +193,11 @@ final class EntryQueue {
       task.deferredKeys.clear();
       markReady(task);
     }
+  }
+
+  /** Has the entries that await a file read again, since the end of its lifetime is no change. */
+  void resumeAwaitingFiles() {
+    tasks.values().stream().filter(task -> task.awaitsFiles).forEach(this::markReady);
   }
 
   /** Records that the feed is being read again from its start. */

@@ -37,6 +37,7 @@ public final class Forwarder implements Closeable {
   private long lastIndex;
   private long reportedIndex = -1;
   private long attemptCount;
+  private long fileCheckNanos = System.nanoTime();
   private long resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
 
   /**
@@ -112,6 +113,9 @@ public final class Forwarder implements Closeable {
     } else if (System.nanoTime() - resumeNanos >= 0) {
       resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
       queue.resumeAll();
+    } else if (System.nanoTime() - fileCheckNanos >= 0) {
+      fileCheckNanos = System.nanoTime() + LONG_POLL.toNanos();
+      queue.resumeAwaitingFiles();
     }
     readChanges(Duration.ZERO);
     Task task = queue.pollTask();

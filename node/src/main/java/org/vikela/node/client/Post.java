@@ -73,6 +73,18 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
     return create(Type.NOTICE, entry, createNotice(entry, kind).put(field, messageId), messageId);
   }
 
+  /** Returns the notice of the last decision about a retraction of {@code entry}. */
+  static Post ofDecision(JsonNode entry) {
+    boolean accepted = entry.has("retracted_by");
+    String retractionId = entry.path(accepted ? "retracted_by" : "rejected_retraction").asText();
+    JsonNode number = entry.path("retraction_decision");
+    ObjectNode header =
+        createNotice(entry, "retraction_decision")
+            .put("retraction_id", retractionId)
+            .put("accepted", accepted);
+    return create(Type.NOTICE, entry, header.set("number", number), retractionId, number.asText());
+  }
+
   static Post ofFormWithdrawal(JsonNode entry) {
     return create(Type.NOTICE, entry, createNotice(entry, "form_withdrawal"));
   }

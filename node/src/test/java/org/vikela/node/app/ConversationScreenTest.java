@@ -198,7 +198,7 @@ class ConversationScreenTest {
   }
 
   @Test
-  void deletingAReferralErasesItsDeliveredReplyAndNamesTheOneOnItsWay() throws Exception {
+  void deletingAReferralErasesItsDeliveredReplyAndShowsTheOneOnItsWay() throws Exception {
     TestNode clinic = program.startNode("clinic");
     TestNode amina = program.startNode("amina", clinic);
     Long referralId = MessageIds.parse(amina.sendNote("clinic", REFERRAL));
@@ -218,6 +218,7 @@ class ConversationScreenTest {
 
     clinic.waitForValue(deliveredPath, "/deleted", "true");
     browser.waitForText("#toast", "A reply that is still on its way stays");
+    browser.waitForText("#conversation", "This note was deleted", "Bring her card.");
     browser.waitUntilTextIsAbsent("#conversation", ANSWER, REFERRAL);
     browser.saveScreenshot("deleted-with-reply");
   }

@@ -78,16 +78,28 @@ class DecisionScreenTest {
   }
 
   @Test
+  void revokedHandsetsCorrectionWarnsUntilItIsRejected() throws Exception {
+    sendCorrectedNote();
+    clinic.waitForValue("/v1/inbox/2", "/kind", "message");
+    clinic.callApi("PATCH", "/v1/inbox/1", "{\"read\": true}".getBytes(UTF_8));
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("a[href='#inbox/1']", "Correction in doubt");
+
+    browser.clickElement("a[href='#inbox/1']");
+    browser.waitForText("#conversation", "Weight 41 kg", "which version is right");
+    browser.clickElement(".open-disputed-correction");
+    browser.waitForText("#conversation", "Weight 14 kg");
+    browser.waitUntilTextIsAbsent("#conversation", "replaces an earlier one");
+    browser.clickElement(".reject");
+
+    browser.waitForText("#conversation", "Weight 14 kg", "found not to be genuine");
+    assertThat(clinic.client().getJson("/v1/inbox/1").has("disputed_correction")).isFalse();
+  }
+
+  @Test
   void correctionReplacesItsOriginal() throws Exception {
-    String originalId = amina.sendNote("clinic", "Weight 41 kg");
-    amina
-        .client()
-        .postJson(
-            "/v1/messages",
-            Json.createObject()
-                .put("destination", "clinic")
-                .put("body_base64", "Weight 14 kg".getBytes(UTF_8))
-                .put("corrects", originalId));
+    sendCorrectedNote();
     browser.openApp(clinic, "inbox");
     browser.waitForText("#inbox-list", "Weight 14 kg", "Replaced by a correction");
     browser.waitUntilTextIsAbsent("#inbox-list", "41 kg");
@@ -101,5 +113,17 @@ class DecisionScreenTest {
     browser.clickElement(".open-correction");
 
     browser.waitForText("#conversation", "Weight 14 kg", "replaces an earlier one");
+  }
+
+  private void sendCorrectedNote() throws IOException {
+    String originalId = amina.sendNote("clinic", "Weight 41 kg");
+    amina
+        .client()
+        .postJson(
+            "/v1/messages",
+            Json.createObject()
+                .put("destination", "clinic")
+                .put("body_base64", "Weight 14 kg".getBytes(UTF_8))
+                .put("corrects", originalId));
   }
 }

@@ -192,6 +192,30 @@ class WebhookTest {
   }
 
   @Test
+  void retractionThatIsRejectedAndThenAcceptedGetsAPostForEachDecision() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    String messageId = amina.sendNote("clinic", "Start insulin");
+    amina.client().postAction("/v1/messages/" + messageId + "/retract");
+    clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
+    forwardInbox(clinic, "cursor");
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+
+    for (String decision : List.of("reject", "accept")) {
+      clinic.client().postAction("/v1/inbox/1/" + decision + "-retraction");
+      forwardInbox(clinic, "cursor");
+    }
+
+    assertThat(server.calls)
+        .map(call -> Json.MAPPER.readTree(call.body()))
+        .map(
+            payload ->
+                payload.path("kind").asText() + payload.path("number") + payload.path("accepted"))
+        .containsExactly(
+            "message", "message", "retraction_decision2false", "retraction_decision3true");
+  }
+
+  @Test
   void deletedRetractionIsPostedWithoutItsReason() throws Exception {
     TestNode amina = program.startNode("amina");
     TestNode clinic = program.startNode("clinic", amina);

@@ -44,6 +44,13 @@ final class InboxActions {
   private List<Long> acceptedIndexes = new ArrayList<>();
 
   @Option(
+      names = "--reject",
+      paramLabel = "INDEX",
+      split = ",",
+      description = "Record that quarantined notes of a revoked handset are not genuine.")
+  private List<Long> rejectedIndexes = new ArrayList<>();
+
+  @Option(
       names = "--accept-notes-of",
       paramLabel = "DEVICE_ID",
       description = "Accept every quarantined note of this sender, but no retraction.")
@@ -114,6 +121,7 @@ final class InboxActions {
     skip.putObject("set_aside").put("reason", "Skipped with 'vikela inbox --skip'");
     markEntries(command, client, skippedIndexes, skip);
     postActions(command, client, acceptedIndexes, "/accept");
+    postActions(command, client, rejectedIndexes, "/reject");
     postActions(command, client, retriedIndexes, "/accept?retry=true");
     postActions(command, client, retractedIndexes, "/accept-retraction");
     postActions(command, client, restoredIndexes, "/reject-retraction");

@@ -54,14 +54,16 @@ final class InboxFormat {
     } else if (entry.has("accepted_as")) {
       labels.add("accepted as #" + entry.path("accepted_as"));
     } else if (entry.has("rejected")) {
-      labels.add("REJECTED: this retraction does not apply");
+      labels.add("REJECTED as not genuine");
     } else if (entry.has("disputed_by") || (quarantined && entry.has("retracts"))) {
       labels.add(
           ("RETRACTION DISPUTED: it came from a revoked handset. Check with the sender, then use"
                   + " --accept-retraction %s or --reject-retraction %<s")
               .formatted(entry.path("index")));
     } else if (quarantined) {
-      labels.add("QUARANTINED: check with the sender, then use --accept " + entry.path("index"));
+      labels.add(
+          "QUARANTINED: check with the sender, then use --reject or --accept "
+              + entry.path("index"));
     } else if (entry.has("set_aside")) {
       JsonNode reason = entry.at("/set_aside/reason");
       labels.add(
@@ -93,6 +95,9 @@ final class InboxFormat {
     }
     if (entry.has("corrects")) {
       labels.add("CORRECTS message " + entry.path("corrects").asText());
+    }
+    if (entry.has("disputed_correction")) {
+      labels.add("CORRECTION DISPUTED: see message " + entry.path("disputed_correction").asText());
     }
     if (entry.has("corrected_by")) {
       labels.add("REPLACED by message " + entry.path("corrected_by").asText());

@@ -36,6 +36,12 @@ final class DecisionHandlers {
     return decideRetraction(request, false);
   }
 
+  static Response rejectEntry(Request request) {
+    long index = InboxHandlers.parseIndex(request);
+    return InboxHandlers.createResponse(
+        request, InboxHandlers.changeEntry(request, index, inbox -> inbox.rejectEntry(index)));
+  }
+
   static Response acceptNotes(Request request) throws IOException {
     return decideEntries(
         request,

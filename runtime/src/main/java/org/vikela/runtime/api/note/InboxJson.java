@@ -131,6 +131,10 @@ final class InboxJson {
     putMessageId(json, "rejected_retraction", message.rejectedRetractionId());
     putMessageId(json, "corrected_by", message.correctionId());
     putMessageId(json, "missing_correction", message.missingCorrectionId());
+    putMessageId(json, "disputed_correction", message.disputedCorrectionId());
+    if (message.retractionDecision() != 0) {
+      json.put("retraction_decision", message.retractionDecision());
+    }
     if (message.rejected()) {
       json.put("rejected", true);
     }

@@ -47,6 +47,7 @@ public final class NoteRoutes {
               "POST", "/v1/inbox/{index}/accept-retraction", DecisionHandlers::acceptRetraction),
           new Route(
               "POST", "/v1/inbox/{index}/reject-retraction", DecisionHandlers::rejectRetraction),
+          new Route("POST", "/v1/inbox/{index}/reject", DecisionHandlers::rejectEntry),
           new Route("POST", "/v1/inbox/accept-notes", DecisionHandlers::acceptNotes),
           new Route("POST", "/v1/inbox/reject-retractions", DecisionHandlers::rejectRetractions),
           new Route("PUT", "/v1/forwarders", InboxHandlers::registerForwarder),

@@ -1451,7 +1451,8 @@ components:
         delay_s: {type: integer, description: The best estimate of its age at received_at}
         min_delay_s: {type: integer, description: A lower bound on that age}
         age_uncertain: {type: boolean, description: The estimate may be wrong by more than an hour}
-        late: {type: boolean, description: delay_s exceeds its time to live}
+        late: {type: boolean, description: min_delay_s exceeds its time to live}
+        possibly_late: {type: boolean, description: "delay_s exceeds its time to live, as it does whenever the note is late"}
         deleted: {type: boolean, description: "Only in a gap that was deleted, which takes no marks"}
         accepted_as: {type: integer, description: The entry that accepting or repairing this one appended}
         accepted_from: {type: integer, description: "The quarantined, set-aside or damaged entry that this one repeats"}
@@ -1471,6 +1472,7 @@ components:
         disputed_correction: {type: string, description: The message_id of a revoked handset's undecided correction of this note}
         rejected: {const: true, description: A person has rejected this note or retraction}
         corrected_by: {type: string, description: The message_id of the latest note that replaces this one}
+        missing_correction: {type: string, description: "The message_id of a correction of this note that was held back, and is not in this inbox"}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
         direction: {enum: [in], description: In a conversation only}

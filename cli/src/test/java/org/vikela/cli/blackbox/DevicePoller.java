@@ -127,7 +127,8 @@ final class DevicePoller {
         parseMillis(entry, "sent_at"),
         entry.required("delay_s").asLong(),
         entry.required("min_delay_s").asLong(),
-        entry.required("late").asBoolean());
+        entry.required("late").asBoolean(),
+        entry.required("possibly_late").asBoolean());
   }
 
   private static long parseMillis(JsonNode entry, String field) {

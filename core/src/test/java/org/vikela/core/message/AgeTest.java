@@ -18,7 +18,6 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
@@ -55,7 +54,7 @@ class AgeTest extends NoteFixture {
         .isCloseTo(TWO_DAYS_MICROS, within(3 * Micros.MINUTE));
     assertThat(message.delay().isUncertain()).isEqualTo(!absence.counted);
     assertThat(message.sentWallMillis()).isEqualTo(sentWallMillis);
-    assertThat(message.late()).isFalse();
+    assertThat(message.possiblyLate()).isFalse();
   }
 
   @ParameterizedTest
@@ -69,7 +68,7 @@ class AgeTest extends NoteFixture {
     stayAway(carrier, Absence.POWER_OFF, 4 * Micros.DAY);
     network.runSessions(carrier, secondCarrier, destination);
 
-    assertThat(readMessage().late()).isTrue();
+    assertThat(readMessage().possiblyLate()).isTrue();
     assertThat(readMessage().sentWallMillis()).isCloseTo(sentWallMillis, within(60_000L));
   }
 
@@ -263,7 +262,7 @@ class AgeTest extends NoteFixture {
 
     network.runSessions(sender, destination);
 
-    assertThat(readMessage().late()).isFalse();
+    assertThat(readMessage().possiblyLate()).isFalse();
     assertThat(readMessage().delay()).isEqualTo(Age.ZERO);
   }
 
@@ -281,11 +280,10 @@ class AgeTest extends NoteFixture {
 
     assertThat(TestApp.getOutboxEntry(sender, messageId).age().isUncertain()).isTrue();
     network.runSessions(sender, destination);
-    assertThat(readMessage().late()).isTrue();
+    assertThat(readMessage().possiblyLate()).isTrue();
   }
 
   @Test
-  @ExpectedToFail(message = "late after its sender's date correction")
   void sendersDateCorrectionDoesNotMakeANoteLate() {
     sender.setWallMillis(sender.getWallMillis() - YEAR_MILLIS / 12);
     sendUrgentNote();
@@ -294,6 +292,7 @@ class AgeTest extends NoteFixture {
     network.runSessions(sender, destination);
 
     assertThat(readMessage().late()).as("late after its sender's date correction").isFalse();
+    assertThat(readMessage().possiblyLate()).isTrue();
   }
 
   @Test

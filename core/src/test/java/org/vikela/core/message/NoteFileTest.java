@@ -124,7 +124,8 @@ class NoteFileTest extends NoteFixture {
         .containsExactly(TestApp.GAP, "live", TestApp.GAP, "referral");
     InboxEntry.Message referral =
         Objects.requireNonNull(TestApp.readInbox(destination).get(3).message());
-    assertThat(referral.late()).isTrue();
+    assertThat(referral.possiblyLate()).isTrue();
+    assertThat(referral.late()).isFalse();
     assertThat(referral.delay().isUncertain()).isTrue();
     assertThat(referral.delay().minimumMicros()).isLessThan(2 * Micros.MINUTE);
   }

@@ -70,6 +70,10 @@ public final class Webhook extends RecordsSystem {
         fields.set(field.getKey(), LOCAL_FIELDS.contains(field.getKey()) ? field.getValue() : null);
       }
     }
+    // A post that an earlier release attempted without recording it must keep its bytes.
+    if (!fields.path("possibly_late").asBoolean()) {
+      fields.remove("possibly_late");
+    }
     return fields;
   }
 

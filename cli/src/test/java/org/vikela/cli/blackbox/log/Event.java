@@ -71,7 +71,12 @@ public sealed interface Event {
   /** The only attempt for {@code key} was answered with an error status. */
   record NoteRefused(String key) implements Event {}
 
-  record StatedAge(long sentMillis, long delaySeconds, long minDelaySeconds, boolean late) {}
+  record StatedAge(
+      long sentMillis,
+      long delaySeconds,
+      long minDelaySeconds,
+      boolean late,
+      boolean possiblyLate) {}
 
   /** The epochs in which the sender saved a note and the destination appended its entry. */
   record Epochs(long sender, long destination) {}

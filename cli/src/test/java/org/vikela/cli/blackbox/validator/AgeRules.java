@@ -27,14 +27,18 @@ record AgeRules(ClientRecord record, NoteIndex notes) {
     long delaySeconds =
         TimeUnit.MILLISECONDS.toSeconds(
             shown.entry().deviceClockMillis() - saved.deviceClockMillis());
-    long overrunSeconds = age.delaySeconds() - saved.ttlSeconds();
     boolean correct =
         age != null
             && TimeUnit.MILLISECONDS.toSeconds(age.sentMillis() - saved.deviceClockMillis()) == 0
             && age.minDelaySeconds() <= age.delaySeconds()
             && age.delaySeconds() <= delaySeconds + TOLERANCE_SECONDS
             && age.delaySeconds() >= delaySeconds - MAX_UNCOUNTED_SECONDS
-            && (age.late() ? overrunSeconds >= 0 : overrunSeconds <= 0);
+            && matchesOverrun(age.late(), age.minDelaySeconds() - saved.ttlSeconds())
+            && matchesOverrun(age.possiblyLate(), age.delaySeconds() - saved.ttlSeconds());
     record.checkRule(Rule.WRONG_AGE, correct, shown, saved);
+  }
+
+  private static boolean matchesOverrun(boolean flag, long overrunSeconds) {
+    return flag ? overrunSeconds >= 0 : overrunSeconds <= 0;
   }
 }

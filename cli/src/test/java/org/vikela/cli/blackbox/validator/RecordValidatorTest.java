@@ -326,11 +326,12 @@ class RecordValidatorTest {
               sample -> sample.setCatalog("b", 20, "available", "expired"));
       case WRONG_AGE ->
           List.of(
-              stateAge(new StatedAge(0, 0, 0, false)),
+              stateAge(new StatedAge(0, 0, 0, false, false)),
               sample -> sample.setInbox(20, 0, FIRST, GAP, understatedDelay),
-              stateAge(new StatedAge(1_000, 3, 0, false)),
-              stateAge(new StatedAge(1_000, 0, 3, false)),
-              stateAge(new StatedAge(1_000, 0, 0, true)));
+              stateAge(new StatedAge(1_000, 3, 0, false, false)),
+              stateAge(new StatedAge(1_000, 0, 3, false, false)),
+              stateAge(new StatedAge(1_000, 0, 0, true, false)),
+              stateAge(new StatedAge(1_000, 0, 0, false, true)));
       case OUTCOME_CHANGED ->
           List.of(
               sample ->

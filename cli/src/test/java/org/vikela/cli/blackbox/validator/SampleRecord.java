@@ -78,7 +78,7 @@ final class SampleRecord {
 
   /** By the handsets' clocks, each note arrives as it is saved. */
   static StatedAge createAge(int number) {
-    return new StatedAge(toMillis(number), 0, 0, false);
+    return new StatedAge(toMillis(number), 0, 0, false, false);
   }
 
   static InboxEntry createGap(int index, int number, int deviceClockSeconds) {

@@ -88,7 +88,8 @@ public record InboxEntry(
    * @param delay its age when it was first appended
    * @param sentWallMillis the best estimate of when it was written
    * @param senderWallMillis what its sender's wall clock showed then, if that is known
-   * @param late whether its time to live had probably passed
+   * @param late whether the lower bound of {@code delay} proves that its time to live had passed
+   * @param possiblyLate whether the estimate of {@code delay} exceeds its time to live
    * @param repeatedMessageId an earlier note with the same idempotency key and content, which the
    *     sender forgot in a restore
    * @param repeatIndexes the repeats that precede this entry, so that a client may have taken them
@@ -115,6 +116,7 @@ public record InboxEntry(
       long sentWallMillis,
       @Nullable Long senderWallMillis,
       boolean late,
+      boolean possiblyLate,
       @Nullable Long repeatedMessageId,
       List<Long> repeatIndexes,
       @Nullable Long retractionId,

@@ -155,6 +155,7 @@ public final class InboxView {
         delay,
         clocksAgree ? statedMillis : impliedMillis,
         statedMillis == NoteEnvelope.UNKNOWN_TIME ? null : statedMillis,
+        delay.minimumMicros() > note.ttlSeconds() * Micros.SECOND,
         delay.estimateMicros() > note.ttlSeconds() * Micros.SECOND,
         status.repeatedId(),
         listEarlierIndexes(status.repeatIds(), index),

@@ -121,7 +121,8 @@ final class InboxJson {
         .put("delay_s", message.delay().estimateMicros() / Micros.SECOND)
         .put("min_delay_s", message.delay().minimumMicros() / Micros.SECOND)
         .put("age_uncertain", message.delay().isUncertain())
-        .put("late", message.late());
+        .put("late", message.late())
+        .put("possibly_late", message.possiblyLate());
     if (message.senderWallMillis() != null) {
       json.put("sender_clock", formatTime(message.senderWallMillis()));
     }

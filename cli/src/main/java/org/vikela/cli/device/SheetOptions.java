@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.program.Invitation;
+import org.vikela.node.program.Invitations;
 import org.vikela.runtime.enrol.EnrolmentCode;
 import org.vikela.runtime.store.DurableFiles;
 import picocli.CommandLine.Option;
@@ -29,7 +33,8 @@ final class SheetOptions {
   @Option(
       names = "--sheet",
       paramLabel = "FILE",
-      description = "The HTML page to write. Default: DIR/invitations.html.")
+      description =
+          "Write only this command's cards, to FILE. Default: all open cards, to DIR/invitations.html.")
   private @Nullable Path sheetFile;
 
   @Option(
@@ -57,12 +62,28 @@ final class SheetOptions {
     return Duration.ofSeconds(Math.round(dayCount * TimeUnit.DAYS.toSeconds(1)));
   }
 
-  /** Writes the sheet for the programme in {@code directory}, and returns the user's next step. */
+  /**
+   * Writes the sheet for the programme in {@code directory}, and returns the user's next step. The
+   * default sheet has the other open invitations after {@code invitations}.
+   */
   String writeSheet(Path directory, List<Invitation> invitations) throws IOException {
+    Map<String, Invitation> cardsByCode = new LinkedHashMap<>();
+    invitations.forEach(card -> cardsByCode.put(card.symbols(), card));
+    if (sheetFile == null) {
+      new Invitations(directory, Clock.systemUTC())
+          .listOpenInvitations()
+          .forEach(card -> cardsByCode.putIfAbsent(card.symbols(), card));
+    }
     Path sheet = sheetFile == null ? directory.resolve("invitations.html") : sheetFile;
     DurableFiles.writeAtomically(
-        sheet, InvitationSheet.formatSheet(invitations, parseServer()).getBytes(UTF_8));
-    return "Print " + sheet + ", and run 'vikela program serve " + directory + "'.";
+        sheet,
+        InvitationSheet.formatSheet(List.copyOf(cardsByCode.values()), parseServer())
+            .getBytes(UTF_8));
+    String selection =
+        cardsByCode.size() == invitations.size()
+            ? ""
+            : "the first %d of the %d cards in ".formatted(invitations.size(), cardsByCode.size());
+    return "Print " + selection + sheet + ", and run 'vikela program serve " + directory + "'.";
   }
 
   private @Nullable InetSocketAddress parseServer() {

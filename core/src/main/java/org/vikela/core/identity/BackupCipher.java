@@ -10,23 +10,23 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Encrypts the records of a {@link RosterBackup} for one handset in one programme, with
+ * Encrypts the records of a backup for one owner, a handset or the programme itself, with
  * AES-256-GCM. The nonce, which comes first, is an HMAC of the plaintext.
  */
-final class BackupCipher {
+public final class BackupCipher {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
 
   private final SecretKeySpec key;
   private final byte[] nonceKey;
 
-  BackupCipher(PrivateKeys handsetKeys, PublicKeys programKeys) {
-    byte[] secret = handsetKeys.deriveSecret("vikela roster backup");
+  public BackupCipher(PrivateKeys ownerKeys, PublicKeys programKeys) {
+    byte[] secret = ownerKeys.deriveSecret("vikela roster backup");
     key = new SecretKeySpec(Hashes.computeHmac(secret, programKeys.signingKey()), "AES");
-    nonceKey = handsetKeys.deriveSecret("vikela roster backup nonce");
+    nonceKey = ownerKeys.deriveSecret("vikela roster backup nonce");
   }
 
-  byte[] encryptRecord(byte[] plaintext) {
+  public byte[] encryptRecord(byte[] plaintext) {
     byte[] nonce = Arrays.copyOf(Hashes.computeHmac(nonceKey, plaintext), NONCE_BYTES);
     try {
       byte[] ciphertext = createCipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plaintext);
@@ -36,8 +36,8 @@ final class BackupCipher {
     }
   }
 
-  /** Returns null if {@code record} is altered, or is of another handset or programme. */
-  byte @Nullable [] decryptRecord(byte[] record) {
+  /** Returns null if {@code record} is altered, or is of another owner or programme. */
+  public byte @Nullable [] decryptRecord(byte[] record) {
     if (record.length < NONCE_BYTES + TAG_BYTES) {
       return null;
     }

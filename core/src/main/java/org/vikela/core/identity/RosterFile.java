@@ -21,7 +21,7 @@ import org.vikela.core.wire.MalformedDataException;
  *
  * <p>The file is {@code VKRS}, the format byte, the programme's two public keys, then the content
  * and a signature of its SHA-256, both length-prefixed. The content is a header of tagged fields
- * and the entries, each length-prefixed.
+ * and the entries, each length-prefixed. Any bytes after the signature are ignored.
  */
 public final class RosterFile implements RosterLog {
   private static final int MAGIC = 0x564b5253;
@@ -65,6 +65,15 @@ public final class RosterFile implements RosterLog {
       found.add(((long) rows.position() << Integer.SIZE) | computeChecksum(readEntry(rows)));
     }
     locations = found.build().toArray();
+  }
+
+  /** Returns the number of bytes up to the end of the signature, without verifying {@code file}. */
+  public static int measureLength(ByteBuffer file) {
+    ByteBuffer input = file.duplicate();
+    readSlice(input, Integer.BYTES + Byte.BYTES + 2 * PublicKeys.KEY_BYTES);
+    readSection(input);
+    readSection(input);
+    return file.remaining() - input.remaining();
   }
 
   /** Verifies and indexes {@code file}. */

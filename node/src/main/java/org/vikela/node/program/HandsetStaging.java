@@ -63,8 +63,7 @@ final class HandsetStaging {
    * Publishes the staged directories if the programme has saved their roster, else deletes them.
    */
   void resolveDirectories() throws IOException {
-    if (Files.exists(stagedRoster)
-        && Files.mismatch(stagedRoster, ProgramDirectory.getRosterFile(programDirectory)) < 0) {
+    if (Files.exists(stagedRoster) && isRosterSaved()) {
       Path devices = ProgramDirectory.getDevicesDirectory(programDirectory);
       DurableFiles.createDirectories(devices);
       try (Stream<Path> staged = Files.list(stagedDevices)) {
@@ -75,6 +74,12 @@ final class HandsetStaging {
       DurableFiles.syncDirectory(devices);
     }
     DurableFiles.deleteRecursively(directory);
+  }
+
+  /** The saved file may continue with the trailer of {@link ProgramRosterFile}. */
+  private boolean isRosterSaved() throws IOException {
+    long offset = Files.mismatch(stagedRoster, ProgramDirectory.getRosterFile(programDirectory));
+    return offset < 0 || offset == Files.size(stagedRoster);
   }
 
   /** Directories share a roster file up to the file system's limit on hard links. */

@@ -113,6 +113,7 @@ final class InvitationEditor {
       saveInvitations();
     } else {
       invitations.recordLaterRevisions();
+      new ProgramRosterFile(invitations.directory()).saveInvitations(storedInvitations);
     }
   }
 
@@ -123,8 +124,9 @@ final class InvitationEditor {
             storedInvitations,
             facilityVillages.updateVillages(invitationsById.values()),
             invitations.clock());
+    new ProgramRosterFile(invitations.directory()).saveInvitations(saved);
     DurableFiles.writeAtomically(invitations.getFile(), Json.MAPPER.writeValueAsBytes(saved));
-    // Second, so that a command that fails changes no code.
+    // Last, so that a command that fails changes no code.
     new CancelledCodes(invitations.directory()).recordRemovals(storedInvitations, saved);
     new InvitationCorrections(invitations.directory()).recordCorrections(storedInvitations, saved);
   }

@@ -14,6 +14,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
 import org.vikela.runtime.http.Json;
+import org.vikela.runtime.store.DataDirectory;
 
 /** The latest invitation of each id of the programme in {@code directory}. Changes are atomic. */
 public record Invitations(Path directory, Clock clock) {
@@ -26,20 +27,36 @@ public record Invitations(Path directory, Clock clock) {
             .applyCorrections(stored, new CancelledCodes(directory).readFilter());
   }
 
+  /** Returns the open invitations. The caller need not hold the programme's lock. */
+  public List<Invitation> listOpenInvitations() throws IOException {
+    Roster roster = DataDirectory.readRoster(ProgramDirectory.getRosterFile(directory));
+    return readInvitations().stream()
+        .filter(invitation -> getState(invitation, roster) == Invitation.State.OPEN)
+        .toList();
+  }
+
   /** Updates the superseded corrections. The caller must hold the programme's lock. */
   void recordLaterRevisions() throws IOException {
     new InvitationCorrections(directory).recordLaterRevisions(readStoredInvitations());
   }
 
+  /** Returns a value that changes whenever the invitations are saved. */
+  FileVersion readVersion() throws IOException {
+    return FileVersion.readVersion(
+        Files.exists(getFile()) ? getFile() : ProgramDirectory.getRosterFile(directory));
+  }
+
   private List<Invitation> readStoredInvitations() throws IOException {
     if (!Files.exists(getFile())) {
-      return List.of();
+      return new ProgramRosterFile(directory).readInvitations();
     }
     try {
       return List.of(Json.MAPPER.readValue(Files.readAllBytes(getFile()), Invitation[].class));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
-          getFile() + " is damaged; delete it, and invite the remaining devices again", e);
+          getFile()
+              + " is damaged; delete it to use the copy in roster.bin, and invite again whomever that lacks",
+          e);
     }
   }
 

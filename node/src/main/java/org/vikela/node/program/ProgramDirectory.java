@@ -270,9 +270,7 @@ public final class ProgramDirectory implements Closeable {
   }
 
   void saveRoster(byte[] roster) throws IOException {
-    DurableFiles.writeAtomically(getRosterFile(directory), roster);
-    // Second, or the next open would miss a change that had failed.
-    new RosterCopy(directory).saveRoster(roster);
+    new ProgramRosterFile(directory).saveRoster(roster);
   }
 
   private interface RosterChange {

@@ -2,12 +2,9 @@ package org.vikela.node.program;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -121,9 +118,8 @@ final class Registrar implements EnrolmentProtocol.Program {
   }
 
   private synchronized void refreshInvitations() throws IOException {
-    Path file = invitations.getFile();
-    FileVersion version = Files.exists(file) ? FileVersion.readVersion(file) : null;
-    if (!Objects.equals(version, loadedVersion)) {
+    FileVersion version = invitations.readVersion();
+    if (!version.equals(loadedVersion)) {
       invitationsBySelector =
           invitations.readInvitations().stream()
               .collect(

@@ -34,4 +34,4 @@ export async function searchContentFirst(filters, limit, onProgress) {
   return { ...second, entries: [...first.entries, ...second.entries.filter((entry) => !listedIndexes.has(entry.index))] };
 }
 
-export const setMarks = (entry, marks) => callApi(getChangePath(entry), { method: 'PATCH', body: marks });
+export const setMarks = (entry, marks) => callApi(`${getChangePath(entry)}&gap=${entry.kind === 'gap'}`, { method: 'PATCH', body: marks });

@@ -310,6 +310,7 @@ paths:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
         - {name: message_id, in: query, description: "Fails with 404 unless the entry has it", schema: {type: string}}
+        - {name: gap, in: query, description: "The client saw a gap. If a copy has repaired it since, the note stays unread, unanswered and unforwarded", schema: {type: boolean}}
       requestBody:
         required: true
         content:

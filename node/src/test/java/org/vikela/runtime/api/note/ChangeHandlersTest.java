@@ -51,6 +51,18 @@ class ChangeHandlersTest {
   }
 
   @Test
+  void markOfAClientThatSawAGapLeavesANoteUnread() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    program.startNode("amina", clinic).deliverNote("clinic", "repaired");
+    byte[] mark = "{\"read\": true}".getBytes(UTF_8);
+
+    assertThat(clinic.callApi("PATCH", "/v1/inbox/1?gap=true", mark).getText())
+        .contains("\"read\":false");
+    assertThat(clinic.callApi("PATCH", "/v1/inbox/1?gap=false", mark).getText())
+        .contains("\"read\":true");
+  }
+
+  @Test
   void malformedCursorGets400() throws Exception {
     assertThat(program.startNode("clinic").callApi("GET", "/v1/changes?cursor=7").getStatus())
         .isEqualTo(400);

@@ -89,6 +89,7 @@ final class InboxHandlers {
             parseSetAsideReason(body),
             body.getFlag("possibly_forwarded"));
     Long expectedMessageId = parseExpectedMessageId(request);
+    boolean sawGap = request.parseQuery().getFlag("gap");
     DeviceAccess device =
         body.getFlag("read")
             ? request.getDevice().applyBackoff("read mark", 0)
@@ -96,7 +97,13 @@ final class InboxHandlers {
     return createResponse(
         request,
         changeEntry(
-            device, request, index, inbox -> inbox.markEntry(index, update, expectedMessageId)));
+            device,
+            request,
+            index,
+            inbox ->
+                sawGap
+                    ? inbox.markGap(index, update)
+                    : inbox.markEntry(index, update, expectedMessageId)));
   }
 
   static Response acceptEntry(Request request) {

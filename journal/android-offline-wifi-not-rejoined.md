@@ -9,7 +9,7 @@ again", it sets `DISABLED_NO_INTERNET_PERMANENT`. Other projects report that sta
 `ConnectivityService` that was read does so only after the answer No.
 
 **Fix.** From API 29, `OfflineWifi` supplies the networks that the user enters as `WifiNetworkSuggestion`s, and warns after
-a connection that never validated until she has entered one. These points were read in copies of Android's source:
+a connection that never validated for each network that she has neither entered nor ignored. These points were read in copies of Android's source:
 
 | Platform | Consequence |
 | --- | --- |
@@ -17,8 +17,12 @@ a connection that never validated until she has entered one. These points were r
 | Later versions discard a suggestion's state when it is removed. | In case they disable it for longer, the app removes and adds its suggestions after leaving Wi-Fi and at its start, at most every 5 minutes. |
 | Earlier versions ignore a suggestion for a saved network. | The screen tells the user to forget the saved one. |
 
-**Still open.** A network whose credentials the app lacks cannot be rejoined. No app can read a passphrase. An open
-network needs only its name, but reading that takes the location permission, which the app does not request from API 33.
+**Telling networks apart.** A single flag ended the warning at the first saved network, so a second clinic or a mistyped name
+went unnoticed. The app now reads the SSID, which takes location access. From API 33 that is optional: without it, a visit
+causes a warning that asks for it. A network's owner UID and the broadcast after a suggested connection also need location
+access, and gateway addresses repeat between clinics. A network that the scan results show to be open is suggested unasked.
+
+**Still open.** A secured network whose passphrase the app lacks cannot be rejoined. No app can read a passphrase.
 
 | Alternative | Obstacle |
 | --- | --- |
@@ -28,5 +32,4 @@ network needs only its name, but reading that takes the location permission, whi
 **Cost.** One more screen. Passphrases are stored unencrypted in private storage. The warning also appears for an offline
 network without a laptop, until the user dismisses it.
 
-**Test.** `OfflineWifiTest` models a platform that disables a suggestion until its removal. Its case without credentials is
-an expected failure. That case uses an open network, and shows that the assertion holds once the app has its name.
+**Test.** `OfflineWifiTest` models a platform that disables a suggestion until its removal.

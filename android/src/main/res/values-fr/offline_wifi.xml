@@ -12,4 +12,8 @@
   <string name="offline_wifi_settings">Ouvrir les paramètres Wi-Fi</string>
   <string name="offline_wifi_remove">Ce téléphone n’a besoin d’aucun de ces Wi-Fi</string>
   <string name="offline_wifi_confirm">Supprimer le nom et le mot de passe enregistrés pour %1$s ?</string>
+  <string name="offline_wifi_unsaved">Pas encore enregistré : %1$s.</string>
+  <string name="offline_wifi_redacted">Ce téléphone a utilisé un Wi-Fi sans Internet, dont Android a masqué le nom. S’il n’est pas enregistré ici, enregistrez-le. Pour que Vikela le reconnaisse la prochaine fois, activez la localisation et choisissez « Toujours autoriser » pour la position exacte. Vikela ne lit jamais votre position.</string>
+  <string name="offline_wifi_ignore">Aucun centre de santé ne l’utilise : ne plus avertir</string>
+  <string name="open_app_settings">Ouvrir les paramètres de Vikela</string>
 </resources>

@@ -12,4 +12,8 @@
   <string name="offline_wifi_settings">Fungua mipangilio ya Wi-Fi</string>
   <string name="offline_wifi_remove">Simu hii haihitaji Wi-Fi ya kliniki</string>
   <string name="offline_wifi_confirm">Ufute jina na nenosiri lililohifadhiwa la %1$s?</string>
+  <string name="offline_wifi_unsaved">Bado haijahifadhiwa: %1$s.</string>
+  <string name="offline_wifi_redacted">Simu hii ilitumia Wi-Fi isiyo na intaneti, na Android ilificha jina lake. Ikiwa haijahifadhiwa hapa, ihifadhi. Ili Vikela iitambue wakati ujao, washa Mahali, na uiruhusu Vikela kutumia mahali mahususi “kila wakati”. Vikela haisomi kamwe mahali ulipo.</string>
+  <string name="offline_wifi_ignore">Hakuna kliniki inayoitumia: usionye tena</string>
+  <string name="open_app_settings">Fungua mipangilio ya Vikela</string>
 </resources>

@@ -12,4 +12,8 @@
   <string name="offline_wifi_settings">Open Wi-Fi settings</string>
   <string name="offline_wifi_remove">This phone needs no clinic Wi-Fi</string>
   <string name="offline_wifi_confirm">Delete the saved name and password of %1$s?</string>
+  <string name="offline_wifi_unsaved">Not saved yet: %1$s.</string>
+  <string name="offline_wifi_redacted">This phone was on a Wi-Fi without internet, and Android hid its name. If it is not saved here, save it. So that Vikela can tell next time, turn Location on, and allow Vikela the precise Location “all the time”. Vikela never reads where you are.</string>
+  <string name="offline_wifi_ignore">No clinic uses it: do not warn again</string>
+  <string name="open_app_settings">Open Vikela’s settings</string>
 </resources>

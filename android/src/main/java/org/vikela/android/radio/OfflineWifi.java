@@ -26,18 +26,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.android.RequiresApi;
+import org.vikela.android.radio.VisitedNetworks.Visit;
 
 /**
  * Has Android rejoin Wi-Fi networks without Internet access. Android disables such a network once
  * the user has selected it, and no app can enable it. This class supplies its credentials as the
- * app's own suggestion instead. Thread-safe.
+ * app's own suggestion instead: those that the user saves, and the SSID of each open network that
+ * the phone has joined. Thread-safe.
  */
 @RequiresApi(29)
 public final class OfflineWifi extends ConnectivityManager.NetworkCallback implements Closeable {
-  private static final String DETECTED_KEY = "detected";
-  private static final String CONFIGURED_KEY = "configured";
   private static final String REFUSED_KEY = "refused";
   private static final int MAX_SSID_BYTES = 32;
   private static final long VALIDATION_TIMEOUT_MILLIS = TimeUnit.SECONDS.toMillis(20);
@@ -57,6 +58,7 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
   private final AppOpsManager appOps;
   private final ConnectivityManager connectivity;
   private final SharedPreferences passphrasesBySsid;
+  private final VisitedNetworks visited;
   private final Runnable changeListener;
   private final Handler handler = new Handler(Looper.getMainLooper());
   private final AppOpsManager.OnOpChangedListener wifiControlListener =
@@ -64,6 +66,9 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
 
   /** Whether each connected network has ever had Internet access. Used on the main thread only. */
   private final Map<Network, Boolean> validatedByNetwork = new HashMap<>();
+
+  /** The identity of each connected network. Used on the main thread only. */
+  private final Map<Network, Visit> visitsByNetwork = new HashMap<>();
 
   private boolean renewalPending = true;
   private long nextRenewalMillis;
@@ -73,6 +78,8 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
     this.context = context;
     this.changeListener = changeListener;
     passphrasesBySsid = context.getSharedPreferences("wifi_networks", Context.MODE_PRIVATE);
+    visited = new VisitedNetworks(context);
+    migrateFlags();
     wifi = context.getSystemService(WifiManager.class);
     appOps = Objects.requireNonNull(context.getSystemService(AppOpsManager.class));
     appOps.startWatchingMode(WIFI_CONTROL_OPERATION, context.getPackageName(), wifiControlListener);
@@ -85,12 +92,14 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
 
   /**
    * Returns whether Android refuses the suggestions, or the phone has been on a network without
-   * Internet access and the user has neither saved one nor declined to.
+   * Internet access that the user has neither saved nor ignored.
    */
   public static boolean needsSetup(Context context) {
-    SharedPreferences flags = getFlags(context);
-    return flags.getBoolean(REFUSED_KEY, false)
-        || (flags.getBoolean(DETECTED_KEY, false) && !flags.getBoolean(CONFIGURED_KEY, false));
+    return isRefused(context) || !new VisitedNetworks(context).listPendingSsids().isEmpty();
+  }
+
+  public static boolean isRefused(Context context) {
+    return getFlags(context).getBoolean(REFUSED_KEY, false);
   }
 
   /** An empty {@code passphrase} stands for an open network. */
@@ -104,13 +113,23 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
     return passphrasesBySsid.getAll().keySet().stream().sorted().collect(Collectors.toList());
   }
 
-  /** Adds a network that {@link #isValidNetwork} accepts, or replaces its passphrase. */
+  /** Returns the SSIDs that cause the warning. An empty one stands for all redacted SSIDs. */
+  public List<String> listUnsavedSsids() {
+    return visited.listPendingSsids();
+  }
+
+  /**
+   * Adds a network that {@link #isValidNetwork} accepts, or replaces its passphrase. It is assumed
+   * to be the last network with a redacted SSID, if any.
+   */
   public synchronized void saveNetwork(String ssid, String passphrase) {
-    if (!passphrase.equals(passphrasesBySsid.getString(ssid, passphrase))) {
+    if (listSuggestedSsids().contains(ssid)
+        && !passphrase.equals(passphrasesBySsid.getString(ssid, ""))) {
       removeSuggestions(List.of(createSuggestion(ssid)));
     }
     passphrasesBySsid.edit().putString(ssid, passphrase).apply();
-    setFlag(CONFIGURED_KEY, true);
+    visited.removeNetwork(ssid);
+    visited.removeNetwork(VisitedNetworks.REDACTED_SSID);
     if (isOnWifi()) {
       addSuggestions();
     } else {
@@ -118,9 +137,16 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
     }
   }
 
+  /** Ends the warnings and suggestions for {@link #listUnsavedSsids}, also at later visits. */
+  public synchronized void ignoreUnsavedNetworks() {
+    visited.listOpenSsids().forEach(ssid -> removeSuggestions(List.of(createSuggestion(ssid))));
+    visited.ignoreNetworks();
+    addSuggestions();
+  }
+
   public synchronized void removeNetworks() {
     passphrasesBySsid.edit().clear().apply();
-    setFlag(CONFIGURED_KEY, true);
+    visited.ignoreNetworks();
     replaceSuggestions();
   }
 
@@ -130,7 +156,10 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
    */
   public synchronized void renewSuggestions() {
     long nowMillis = SystemClock.elapsedRealtime();
-    if (renewalPending && nowMillis >= nextRenewalMillis && !listSsids().isEmpty() && !isOnWifi()) {
+    if (renewalPending
+        && nowMillis >= nextRenewalMillis
+        && !listSuggestedSsids().isEmpty()
+        && !isOnWifi()) {
       nextRenewalMillis = nowMillis + MIN_RENEWAL_INTERVAL_MILLIS;
       replaceSuggestions();
     }
@@ -140,6 +169,9 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
   public void onCapabilitiesChanged(Network network, NetworkCapabilities capabilities) {
     if (!validatedByNetwork.containsKey(network)) {
       handler.postDelayed(() -> checkValidation(network), VALIDATION_TIMEOUT_MILLIS);
+    }
+    if (visitsByNetwork.getOrDefault(network, Visit.REDACTED).equals(Visit.REDACTED)) {
+      visitsByNetwork.put(network, Visit.readCurrent(wifi));
     }
     validatedByNetwork.merge(
         network,
@@ -152,6 +184,7 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
   public synchronized void onLost(Network network) {
     checkValidation(network);
     validatedByNetwork.remove(network);
+    visitsByNetwork.remove(network);
     renewalPending = true;
     renewSuggestions();
   }
@@ -163,10 +196,32 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
     handler.removeCallbacksAndMessages(null);
   }
 
-  private void checkValidation(Network network) {
-    if (!validatedByNetwork.getOrDefault(network, true)) {
-      setFlag(DETECTED_KEY, true);
+  private synchronized void checkValidation(Network network) {
+    if (validatedByNetwork.getOrDefault(network, true)) {
+      return;
     }
+    Visit visit = visitsByNetwork.getOrDefault(network, Visit.REDACTED);
+    if (!visit.equals(Visit.REDACTED)) {
+      visited.removeNetwork(VisitedNetworks.REDACTED_SSID);
+    }
+    if (!passphrasesBySsid.contains(visit.ssid())) {
+      visited.addVisit(visit);
+    }
+    changeListener.run();
+  }
+
+  /** Converts the pending warning of release 0.5.0, which stored no SSID. */
+  private void migrateFlags() {
+    SharedPreferences flags = getFlags(context);
+    if (flags.getBoolean("detected", false) && !flags.getBoolean("configured", false)) {
+      visited.addVisit(Visit.REDACTED);
+    }
+    flags.edit().remove("detected").remove("configured").apply();
+  }
+
+  private List<String> listSuggestedSsids() {
+    return Stream.concat(listSsids().stream(), visited.listOpenSsids().stream())
+        .collect(Collectors.toList());
   }
 
   private void replaceSuggestions() {
@@ -188,14 +243,15 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
       return;
     }
     boolean refused = false;
-    for (String ssid : listSsids()) {
+    for (String ssid : listSuggestedSsids()) {
       int status = wifi.addNetworkSuggestions(List.of(createSuggestion(ssid)));
       refused |=
           status != WifiManager.STATUS_NETWORK_SUGGESTIONS_SUCCESS
               && status != WifiManager.STATUS_NETWORK_SUGGESTIONS_ERROR_ADD_DUPLICATE;
     }
     renewalPending |= refused;
-    setFlag(REFUSED_KEY, refused);
+    getFlags(context).edit().putBoolean(REFUSED_KEY, refused).apply();
+    changeListener.run();
   }
 
   private WifiNetworkSuggestion createSuggestion(String ssid) {
@@ -213,11 +269,6 @@ public final class OfflineWifi extends ConnectivityManager.NetworkCallback imple
     return Arrays.stream(connectivity.getAllNetworks())
         .map(connectivity::getNetworkCapabilities)
         .anyMatch(found -> found != null && found.hasTransport(NetworkCapabilities.TRANSPORT_WIFI));
-  }
-
-  private void setFlag(String key, boolean value) {
-    getFlags(context).edit().putBoolean(key, value).apply();
-    changeListener.run();
   }
 
   private static SharedPreferences getFlags(Context context) {

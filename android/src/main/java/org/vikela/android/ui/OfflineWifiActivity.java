@@ -4,6 +4,7 @@ import android.app.AlertDialog;
 import android.os.Bundle;
 import android.view.View;
 import android.widget.TextView;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.android.LocalizedActivity;
@@ -26,6 +27,13 @@ public final class OfflineWifiActivity extends LocalizedActivity {
         .setOnClickListener(
             view -> ExternalApps.startActivity(this, Requirement.WIFI.createSettingsIntent(this)));
     findViewById(R.id.offline_wifi_remove).setOnClickListener(view -> confirmRemoval());
+    findViewById(R.id.offline_wifi_location)
+        .setOnClickListener(
+            view ->
+                ExternalApps.startActivity(
+                    this, Requirement.BACKGROUND_LOCATION.createSettingsIntent(this)));
+    findViewById(R.id.offline_wifi_ignore)
+        .setOnClickListener(view -> getOfflineWifi().ignoreUnsavedNetworks());
     observer.startObserving();
     renderNetworks();
   }
@@ -66,12 +74,29 @@ public final class OfflineWifiActivity extends LocalizedActivity {
     }
   }
 
+  private void renderUnsavedNetworks() {
+    List<String> ssids = new ArrayList<>(getOfflineWifi().listUnsavedSsids());
+    setVisible(R.id.offline_wifi_unsaved, !ssids.isEmpty());
+    setVisible(R.id.offline_wifi_ignore, !ssids.isEmpty());
+    boolean redacted = ssids.remove("");
+    setVisible(R.id.offline_wifi_location, redacted);
+    String named =
+        ssids.isEmpty() ? "" : getString(R.string.offline_wifi_unsaved, String.join(", ", ssids));
+    String unnamed = redacted ? getString(R.string.offline_wifi_redacted) : "";
+    this.<TextView>findViewById(R.id.offline_wifi_unsaved).setText((named + " " + unnamed).trim());
+  }
+
+  private void setVisible(int viewId, boolean visible) {
+    findViewById(viewId).setVisibility(visible ? View.VISIBLE : View.GONE);
+  }
+
   private void renderNetworks() {
+    renderUnsavedNetworks();
     List<String> ssids = getOfflineWifi().listSsids();
     if (!ssids.isEmpty()) {
-      findViewById(R.id.offline_wifi_settings).setVisibility(View.VISIBLE);
+      setVisible(R.id.offline_wifi_settings, true);
       showStatus(
-          OfflineWifi.needsSetup(this)
+          OfflineWifi.isRefused(this)
               ? getString(R.string.offline_wifi_refused)
               : getString(R.string.offline_wifi_saved, String.join(", ", ssids)));
     }

@@ -6,9 +6,11 @@ import static org.robolectric.Shadows.shadowOf;
 import android.app.Activity;
 import android.app.AlertDialog;
 import android.app.AppOpsManager;
+import android.content.Context;
 import android.net.ConnectivityManager;
 import android.net.Network;
 import android.net.NetworkCapabilities;
+import android.net.wifi.ScanResult;
 import android.net.wifi.SupplicantState;
 import android.net.wifi.WifiManager;
 import android.net.wifi.WifiNetworkSuggestion;
@@ -40,7 +42,6 @@ import org.robolectric.shadows.ShadowWifiManager;
 import org.vikela.android.AppRule;
 import org.vikela.android.R;
 import org.vikela.android.ui.OfflineWifiActivity;
-import org.vikela.core.testing.ExpectedFailure;
 
 /** See journal/android-offline-wifi-not-rejoined.md for the platform's behaviour. */
 @RunWith(RobolectricTestRunner.class)
@@ -80,7 +81,7 @@ public class OfflineWifiTest {
     }
   }
 
-  private static final String DESCRIPTION = "the phone can rejoin the network";
+  private static final String WPA2_CAPABILITIES = "[WPA2-PSK-CCMP][ESS]";
   private static final String PASSPHRASE = "maseno 2027";
 
   @Rule public final AppRule app = new AppRule();
@@ -226,19 +227,91 @@ public class OfflineWifiTest {
 
   /** The network is open, since an app can read a connection's SSID but never its passphrase. */
   @Test
-  public void networkWhoseCredentialsTheAppLacksCanBeRejoined() throws Throwable {
-    WifiNetworkSuggestion expected = new WifiNetworkSuggestion.Builder().setSsid("clinic").build();
-    getConnectionInfo().setSSID("clinic");
+  public void networkWhoseCredentialsTheAppLacksCanBeRejoined() {
+    visitNetwork("hospital", WPA2_CAPABILITIES);
+    visitNetwork("clinic", "[ESS]");
+
+    assertThat(wifi.enabledBySuggestion)
+        .containsExactly(
+            Map.entry(new WifiNetworkSuggestion.Builder().setSsid("clinic").build(), true));
+
+    ignoreNetworks();
+    assertThat(wifi.enabledBySuggestion).isEmpty();
+  }
+
+  @Test
+  public void eachNetworkCausesAWarningUntilItIsSavedOrIgnored() {
+    saveNetwork("clinic", PASSPHRASE);
+    visitNetwork("clinic", WPA2_CAPABILITIES);
+    assertThat(app.application.getHandset().formatWarnings()).isEmpty();
+
+    visitNetwork("hospital", WPA2_CAPABILITIES);
+    visitNetwork("printer", WPA2_CAPABILITIES);
+    app.application.endProcess();
+    assertThat(app.application.getHandset().formatWarnings()).contains("may not rejoin");
+    saveNetwork("hospitl", PASSPHRASE);
+    assertThat(getUnsavedText()).contains("hospital, printer");
+    saveNetwork("hospital", PASSPHRASE);
+    assertThat(getUnsavedText()).contains("printer").doesNotContain("hospital");
+
+    ignoreNetworks();
+    visitNetwork("printer", WPA2_CAPABILITIES);
+    assertThat(app.application.getHandset().formatWarnings()).isEmpty();
+    assertThat(canRejoin()).isTrue();
+
+    visitNetwork("dispensary", WPA2_CAPABILITIES);
+    assertThat(app.application.getHandset().formatWarnings()).contains("may not rejoin");
+  }
+
+  @Test
+  public void networkWithARedactedSsidCausesAWarningUntilAnSsidIsReadable() {
+    saveNetwork("clinic", PASSPHRASE);
+
     joinNetwork(false);
-    advanceTime(Duration.ofMinutes(1));
     leaveNetwork();
+    assertThat(app.application.getHandset().formatWarnings()).contains("may not rejoin");
+    assertThat(getUnsavedText()).contains("Location");
 
-    ExpectedFailure.verifyFailure(
-        DESCRIPTION,
-        () -> assertThat(wifi.enabledBySuggestion).as(DESCRIPTION).containsEntry(expected, true));
+    visitNetwork("clinic", WPA2_CAPABILITIES);
+    assertThat(app.application.getHandset().formatWarnings()).isEmpty();
+  }
 
-    saveNetwork("clinic", "");
-    assertThat(wifi.enabledBySuggestion).as("the SSID suffices").containsEntry(expected, true);
+  @Test
+  public void warningOfTheFormerPreferencesIsMigrated() {
+    app.application.endProcess();
+    app.application
+        .getSharedPreferences("offline_wifi", Context.MODE_PRIVATE)
+        .edit()
+        .putBoolean("detected", true)
+        .commit();
+    assertThat(app.application.getHandset().formatWarnings()).contains("may not rejoin");
+
+    saveNetwork("clinic", PASSPHRASE);
+    app.application.endProcess();
+    assertThat(app.application.getHandset().formatWarnings()).isEmpty();
+  }
+
+  @SuppressWarnings("deprecation") // The replacement of ScanResult.SSID needs API 33.
+  private void visitNetwork(String ssid, String capabilities) {
+    ScanResult result = Shadow.newInstanceOf(ScanResult.class);
+    result.SSID = ssid;
+    result.capabilities = capabilities;
+    wifi.setScanResults(List.of(result));
+    getConnectionInfo().setSSID(ssid);
+    joinNetwork(false);
+    advanceTime(Duration.ofMinutes(6));
+    getConnectionInfo().setSSID("");
+    leaveNetwork();
+  }
+
+  private static String getUnsavedText() {
+    Activity screen = Robolectric.buildActivity(OfflineWifiActivity.class).setup().get();
+    return screen.<TextView>findViewById(R.id.offline_wifi_unsaved).getText().toString();
+  }
+
+  private static void ignoreNetworks() {
+    Activity screen = Robolectric.buildActivity(OfflineWifiActivity.class).setup().get();
+    screen.findViewById(R.id.offline_wifi_ignore).performClick();
   }
 
   @SuppressWarnings("deprecation") // No Network exists during association.

@@ -70,7 +70,7 @@ final class EditCommand implements Callable<Integer> {
               program,
               new Invitations(directory, Clock.systemUTC()),
               register,
-              new RegisterSync.Options(false, RegisterSync.Action.KEEP, false, Duration.ZERO));
+              new RegisterSync.Options(false, Map.of(), Duration.ZERO));
       sync.applyChanges();
       String edits =
           sync.listChanges().stream()

@@ -80,7 +80,6 @@ final class EnrolmentOptions {
     deviceIds.forEach(deviceId -> reader.addArgument(deviceId, name, defaults));
     if (csvFile != null) {
       reader.addFile(csvFile, defaults);
-      reader.rejectReformattedIds(/* revokeMissing= */ false);
     }
     Register register = reader.buildRegister();
     for (String publisherId : publisherIds) {

@@ -169,6 +169,26 @@ public final class ProgramCommand {
   }
 
   @Command(
+      name = "rename-village",
+      mixinStandardHelpOptions = true,
+      description =
+          "Give a village another name. It keeps its devices, invitations, alerts and assignments.",
+      footerHeading = "%nExample:%n",
+      footer = "  vikela program rename-village program Masseno Maseno")
+  void renameVillage(
+      @Parameters(index = "0", paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
+      @Parameters(index = "1", paramLabel = "OLD", description = "Its name in the roster.")
+          String formerName,
+      @Parameters(index = "2", paramLabel = "NEW", description = "A name that no village has.")
+          String name)
+      throws IOException {
+    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      program.renameVillage(formerName, name.strip());
+    }
+    printLine("Renamed village '" + formerName + "' to '" + name.strip() + "'. " + PUSH_NOTICE);
+  }
+
+  @Command(
       name = "list",
       mixinStandardHelpOptions = true,
       description = "List the roster.",

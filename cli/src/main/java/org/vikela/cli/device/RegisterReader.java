@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +37,9 @@ final class RegisterReader {
 
   private static final CsvSchema SCHEMA =
       new CsvSchema("device_id", "name,village,facility,publisher");
+  private static final String SIMILAR_ID =
+      "may be the device known as '%1$s' with another number format; if so, write '%1$s' as text in that cell;"
+          + " if not, first give the new id to 'vikela program invite' as an argument";
   private static final String DEFAULT_VILLAGE = "default";
   private static final Set<String> YES_WORDS =
       Set.of("yes", "y", "true", "1", "x", "oui", "vrai", "ndiyo");
@@ -69,11 +71,7 @@ final class RegisterReader {
   /** The first spelling of each facility that the roster lacks. */
   private final Map<String, String> newFacilityIds = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  /** The rows of a workbook without their number formats, by row index. */
-  private final Map<Integer, CsvRow> rawRowsByIndex = new HashMap<>();
-
   private final Map<String, CsvRow> rowsById = new HashMap<>();
-  private final Set<String> invitedFacilityIds = new TreeSet<>();
   private final List<String> errors = new ArrayList<>();
   private @Nullable List<String> villages;
   private boolean listsAllMemberships;
@@ -101,9 +99,6 @@ final class RegisterReader {
     invitations.stream()
         .filter(invitation -> !invitation.used() && !invitation.facilities().isEmpty())
         .forEach(invitation -> facilityMemberIds.add(invitation.enrolment().deviceId()));
-    invitations.stream()
-        .flatMap(invitation -> invitation.facilities().stream())
-        .forEach(facility -> invitedFacilityIds.add(facility.deviceId()));
     invitations.forEach(
         invitation -> invitedById.put(invitation.enrolment().deviceId(), invitation.enrolment()));
   }
@@ -121,16 +116,10 @@ final class RegisterReader {
 
   /** Reads a CSV file, or a workbook's only sheet or the one named {@code register}. */
   void addFile(Path file, Defaults defaults) {
-    String text = null;
-    if (file.toString().matches("(?i).*\\.xlsx")) {
-      text = selectSheet(file, Workbooks.convertIdentifierSheets(file));
-      // The second pass reports the errors.
-      SCHEMA.forEachRow(
-          file,
-          selectSheet(file, Workbooks.convertRawSheets(file)),
-          row -> rawRowsByIndex.put(row.getRowIndex(), row),
-          error -> {});
-    }
+    String text =
+        file.toString().matches("(?i).*\\.xlsx")
+            ? selectSheet(file, Workbooks.convertIdentifierSheets(file))
+            : null;
     SCHEMA.forEachRow(
         file,
         text,
@@ -144,6 +133,7 @@ final class RegisterReader {
           }
         },
         error -> errors.add(String.valueOf(error.getMessage())));
+    rejectSimilarIds();
   }
 
   /** Throws an {@link IllegalArgumentException} with one line for each bad row, if there is any. */
@@ -157,99 +147,25 @@ final class RegisterReader {
     return new Register(enrolments, memberIdsByFacility, listsAllMemberships, statedColumnsById);
   }
 
-  /**
-   * Adds an error for each unlisted device that a new row may name with another number format. With
-   * {@code revokeMissing}, an invited row counts as new too, and so does an enrolled one for a
-   * device that would be revoked.
-   */
-  void rejectReformattedIds(boolean revokeMissing) {
-    List<FormattedId> newIds = listFormattedIds(id -> findPrevious(id).isEmpty());
-    List<FormattedId> unenrolledIds =
-        revokeMissing ? listFormattedIds(id -> authority.findMember(id) == null) : newIds;
-    List<FormattedId> candidateIds =
-        revokeMissing ? listFormattedIds(id -> !isKnownFacility(id)) : newIds;
-    for (Member member : authority.listMembers()) {
-      if (member.isActiveDevice()) {
-        rejectReformattedId(member.enrolment(), candidateIds, mode == Mode.SYNC, revokeMissing);
-      } else if (!member.isFacility()) {
-        rejectReformattedId(member.enrolment(), newIds, /* expected= */ false, revokeMissing);
-      }
-    }
-    invitedById.values().stream()
-        .filter(invited -> authority.findMember(invited.deviceId()) == null)
-        .forEach(
-            invited ->
-                rejectReformattedId(invited, unenrolledIds, mode == Mode.SYNC, revokeMissing));
-  }
-
-  private List<FormattedId> listFormattedIds(Predicate<String> filter) {
-    List<FormattedId> ids = new ArrayList<>();
+  /** Adds an error for each new row that may duplicate an unlisted device, even a revoked one. */
+  private void rejectSimilarIds() {
+    SimilarIds unlisted =
+        new SimilarIds(
+            Stream.concat(
+                    authority.listMembers().stream()
+                        .filter(member -> !member.isFacility())
+                        .map(Member::enrolment),
+                    invitedById.values().stream())
+                .filter(known -> !deviceIds.contains(known.deviceId())));
     for (Enrolment enrolment : enrolments) {
       CsvRow row = rowsById.get(enrolment.deviceId());
-      if (row != null && filter.test(enrolment.deviceId())) {
-        boolean enrolled = authority.findMember(enrolment.deviceId()) != null;
-        ids.add(new FormattedId(enrolment, normalizeText(getRawValue(row, "device_id")), enrolled));
+      if (row != null && findPrevious(enrolment.deviceId()).isEmpty()) {
+        unlisted
+            .findSimilarDevice(enrolment)
+            .map(known -> row.createFieldError("device_id", SIMILAR_ID.formatted(known.deviceId())))
+            .ifPresent(error -> errors.add(String.valueOf(error.getMessage())));
       }
     }
-    return ids;
-  }
-
-  /** {@code expected} is whether the register should list {@code known}. */
-  private void rejectReformattedId(
-      Enrolment known, List<FormattedId> candidateIds, boolean expected, boolean revokeMissing) {
-    if (deviceIds.contains(known.deviceId())) {
-      return;
-    }
-    CsvRow row =
-        candidateIds.stream()
-            .filter(
-                expected
-                    ? FormattedId.createMatcher(known, revokeMissing)
-                    : FormattedId.createStrictMatcher(known))
-            .findFirst()
-            .map(id -> rowsById.get(id.getText()))
-            .orElse(null);
-    if (row != null) {
-      String remedy =
-          expected
-              ? "give '" + known.deviceId() + "' its own row, or revoke or uninvite it first"
-              : "first give the new id to 'vikela program invite' as an argument";
-      String detail =
-          "may be the device known as '%1$s' with another number format; if so, write '%1$s' as text in that cell; if not, %2$s"
-              .formatted(known.deviceId(), remedy);
-      errors.add(String.valueOf(row.createFieldError("device_id", detail).getMessage()));
-    }
-  }
-
-  /** Release 0.4.0 ignored number formats, so the programme may have a cell's raw value. */
-  private void rejectReformattedName(CsvRow row, String column, Predicate<String> isKnown) {
-    String rawValue = getRawValue(row, column);
-    if (!rawValue.equals(row.getOptionalText(column)) && isKnown.test(rawValue)) {
-      throw row.createFieldError(
-          column,
-          "may be the %s known as '%s'; write the intended name as text"
-              .formatted(column, rawValue));
-    }
-  }
-
-  private String getRawValue(CsvRow row, String column) {
-    return rawRowsByIndex.getOrDefault(row.getRowIndex(), row).getOptionalText(column);
-  }
-
-  /** Includes revoked devices. */
-  private boolean isKnownDevice(String id) {
-    Member member = authority.findMember(id);
-    return member == null ? invitedById.containsKey(id) : !member.isFacility();
-  }
-
-  private boolean isKnownVillage(String name) {
-    return authority.hasVillage(name)
-        || invitedById.values().stream().anyMatch(invited -> invited.village().equals(name));
-  }
-
-  private boolean isKnownFacility(String id) {
-    Member member = authority.findMember(id);
-    return member == null ? invitedFacilityIds.contains(id) : member.isFacility();
   }
 
   private static String selectSheet(Path workbook, Map<String, String> sheets) {
@@ -266,11 +182,6 @@ final class RegisterReader {
   private void addRow(CsvRow row, Defaults defaults) {
     String deviceId = normalizeText(row.getText("device_id"));
     rowsById.putIfAbsent(deviceId, row);
-    if (findPrevious(deviceId).isEmpty()) {
-      rejectReformattedName(row, "device_id", this::isKnownDevice);
-    }
-    rejectReformattedName(row, "village", this::isKnownVillage);
-    rejectReformattedName(row, "facility", this::isKnownFacility);
     String cellVillage = normalizeText(row.getOptionalText("village"));
     String village = cellVillage.isEmpty() ? defaults.village() : cellVillage;
     if (village == null && row.hasColumn("village") && findPrevious(deviceId).isEmpty()) {

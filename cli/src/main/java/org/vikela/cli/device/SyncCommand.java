@@ -5,7 +5,10 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.Terminal;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
@@ -52,25 +55,33 @@ final class SyncCommand implements Callable<Integer> {
 
   @Option(
       names = "--revoke-missing",
+      arity = "0..1",
+      split = ",",
+      paramLabel = "ID",
       description =
-          "Revoke or uninvite every device that the register lacks. A revocation is final.")
-  private boolean revokesMissing;
+          "Revoke or uninvite these devices, which the register must lack. A revocation is final.")
+  private @Nullable List<String> revokedIds;
 
   @Option(
       names = "--retire-missing",
-      description =
-          "As --revoke-missing, but only if all those handsets were returned. Their notes stay valid.")
-  private boolean retiresMissing;
+      arity = "0..1",
+      split = ",",
+      paramLabel = "ID",
+      description = "As --revoke-missing, for handsets that were returned. Their notes stay valid.")
+  private @Nullable List<String> retiredIds;
+
+  @Option(
+      names = "--keep-missing",
+      split = ",",
+      paramLabel = "ID",
+      description = "These devices have no row on purpose, and keep working.")
+  private @Nullable List<String> keptIds;
 
   @Mixin private SheetOptions sheet;
 
   @Override
   public Integer call() throws IOException {
     sheet.validateOptions();
-    if (revokesMissing && retiresMissing) {
-      throw new IllegalArgumentException(
-          "give either --revoke-missing or --retire-missing; 'vikela program retire' can retire the returned handsets first");
-    }
     try (ProgramDirectory program = ProgramDirectory.open(directory)) {
       Invitations invitations = new Invitations(directory, Clock.systemUTC());
       RegisterSync sync =
@@ -79,9 +90,14 @@ final class SyncCommand implements Callable<Integer> {
               invitations,
               readRegister(program, invitations),
               new RegisterSync.Options(
-                  createsDirectories, getMissingAction(), true, sheet.getValidity()));
+                  createsDirectories, collectMissingActions(), sheet.getValidity()));
       List<RegisterSync.Change> changes = sync.listChanges();
       printChanges(changes);
+      List<String> ambiguities = sync.listAmbiguities(revokedIds != null || retiredIds != null);
+      if (!ambiguities.isEmpty()) {
+        throw new IllegalArgumentException(
+            Terminal.escapeControls("nothing was changed: " + String.join("\n", ambiguities)));
+      }
       long changeCount =
           changes.stream().filter(change -> change.action() != RegisterSync.Action.KEEP).count();
       if (apply) {
@@ -99,11 +115,24 @@ final class SyncCommand implements Callable<Integer> {
     return 0;
   }
 
-  private RegisterSync.Action getMissingAction() {
-    if (revokesMissing) {
-      return RegisterSync.Action.REVOKE;
+  private Map<String, RegisterSync.Action> collectMissingActions() {
+    Map<String, RegisterSync.Action> actions = new TreeMap<>();
+    putActions(actions, revokedIds, RegisterSync.Action.REVOKE);
+    putActions(actions, retiredIds, RegisterSync.Action.RETIRE);
+    putActions(actions, keptIds, RegisterSync.Action.KEEP);
+    return actions;
+  }
+
+  private static void putActions(
+      Map<String, RegisterSync.Action> actions,
+      @Nullable List<String> deviceIds,
+      RegisterSync.Action action) {
+    for (String id : deviceIds == null ? List.<String>of() : deviceIds) {
+      if (!id.isEmpty() && actions.computeIfAbsent(id, key -> action) != action) {
+        throw new IllegalArgumentException(
+            "'" + id + "' is in two of --revoke-missing, --retire-missing and --keep-missing");
+      }
     }
-    return retiresMissing ? RegisterSync.Action.RETIRE : RegisterSync.Action.KEEP;
   }
 
   private Register readRegister(ProgramDirectory program, Invitations invitations)
@@ -112,7 +141,6 @@ final class SyncCommand implements Callable<Integer> {
         new RegisterReader(
             program.loadAuthority(), invitations.readInvitations(), RegisterReader.Mode.SYNC);
     reader.addFile(registerFile, RegisterReader.Defaults.NONE);
-    reader.rejectReformattedIds(getMissingAction() != RegisterSync.Action.KEEP);
     Register register = reader.buildRegister();
     if (register.enrolments().isEmpty()) {
       throw new IllegalArgumentException(registerFile + " lists no device");

@@ -88,7 +88,9 @@ class InvitationBackupTest extends RegisterFixture {
     assertThat(runProgram("enroll", "ruth")).isZero();
     String option = command.equals("sync") ? "--apply" : "--days=7";
 
-    assertThat(runWithRegister(command, REGISTER + "juma,,,lab,\nmercy,,Kisian,,\n", option))
+    assertThat(
+            runWithRegister(
+                command, REGISTER + "juma,,,lab,\nruth,,,lab,\nmercy,,Kisian,,\n", option))
         .isZero();
     assertThat(runProgram("invite", "pili", "--village=Kisian")).isZero();
 

@@ -78,27 +78,6 @@ class InviteCommandTest {
     assertThat(readEnrolledVillage("lab")).isEqualTo("Ahero");
   }
 
-  @Test
-  void moveLeavesAnExpiredInvitationInItsVillage() throws IOException {
-    inviteExpiredWorker("Town");
-
-    runProgram("sync", "--apply", "--csv", writeRegister("device_id,village\noffice,Ahero\n"));
-
-    assertThat(readEnrolledVillage("office")).isEqualTo("Ahero");
-    assertThat(readInvitations().get(2).enrolment().village()).isEqualTo("Town");
-  }
-
-  @Test
-  void expiredInvitationWithoutARowPreventsNoRename() throws IOException {
-    inviteExpiredWorker("Town");
-
-    runProgram("sync", "--apply", "--csv", writeRegister("device_id,village\noffice,Ahero\n"));
-
-    Roster roster = RosterFile.decode(Files.readAllBytes(directory.resolve("roster.bin")));
-    assertThat(roster.findMember("office").enrolment().village()).isEqualTo("Ahero");
-    assertThat(roster.findMember("office").villageIndex()).isZero();
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoreReopensNoReplacedOrRevokedCode(boolean revokes) throws IOException {
@@ -398,14 +377,12 @@ class InviteCommandTest {
   }
 
   @Test
-  void newFacilityFollowsTheFirstMemberOfALaterRegister() throws IOException {
+  void newFacilityStaysWithItsEarliestInvitedMember() throws IOException {
     String register = REGISTER.replace("grace,", "mary,Mary,Luanda,ward,no\ngrace,");
 
     assertThat(runProgram("invite", "--csv", writeRegister(register))).isZero();
 
-    assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
-    assertThat(runProgram("invite", "grace", "mary")).isZero();
-    assertThat(listFacilityVillages()).containsExactly("Luanda", "Luanda", "Luanda");
+    assertThat(listFacilityVillages()).containsExactly("Maseno", "Maseno", "Maseno");
   }
 
   /** Adds joy to a facility and removes her. Returns the invitations file from before both. */

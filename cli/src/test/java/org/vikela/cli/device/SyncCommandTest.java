@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.identity.Standing;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 
@@ -33,13 +32,6 @@ class SyncCommandTest extends RegisterFixture {
     String facility = "<c r='B2' t='inlineStr'><is><t>ward</t></is></c>";
 
     assertThat(syncWorkbook(facility, "<c r='C3'><f>SUM(C2:C2)</f></c>")).as(output).isZero();
-  }
-
-  @Test
-  void nameThatEndsInTheDigitsOfAPaddedIdIsAnotherDevice() throws IOException {
-    assertThat(runProgram("enroll", "007", "--village", "Kisian")).isZero();
-
-    assertThat(runWithRegister("sync", REGISTER + "nurse7,,Kisian,,\n")).isZero();
   }
 
   @Test
@@ -114,24 +106,11 @@ class SyncCommandTest extends RegisterFixture {
     assertThat(runWithRegister("sync", "device_id\n", "--apply", "--revoke-missing")).isEqualTo(2);
     assertThat(readRoster().findMember("joy").revoked()).isFalse();
 
-    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isZero();
+    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing=joy")).isZero();
     assertThat(runWithRegister("sync", REGISTER, "--apply")).isZero();
     assertThat(output)
         .containsPattern("keep +joy +in the register, but revoked")
         .contains("Nothing to change");
-  }
-
-  @Test
-  void missingDevicesAreRetiredOnlyIfAsked() throws IOException {
-    String register = "device_id\ngrace\namina\n";
-    assertThat(runWithRegister("sync", register, "--retire-missing", "--revoke-missing"))
-        .isEqualTo(2);
-
-    assertThat(runWithRegister("sync", register, "--apply", "--retire-missing")).isZero();
-
-    assertThat(output).containsPattern("retire +joy +not in the register");
-    assertThat(readRoster().getStanding(readRoster().findMember("joy").index(), 0))
-        .isEqualTo(Standing.RETIRED);
   }
 
   @Test
@@ -345,7 +324,7 @@ class SyncCommandTest extends RegisterFixture {
     List<Enrolment> workers = List.of(new Enrolment("joy", "Joy", "Maseno", false));
     new Invitations(directory, Clock.systemUTC())
         .issueInvitations(workers, Map.of(), true, Duration.ofDays(-1));
-    assertThat(runWithRegister("sync", "device_id,village\ngrace,Ahero\n", "--apply")).isZero();
+    assertThat(runProgram("rename-village", "Maseno", "Ahero")).isZero();
 
     assertThat(runProgram("invite", "joy", "--replace")).isZero();
 
@@ -373,37 +352,13 @@ class SyncCommandTest extends RegisterFixture {
     new Invitations(directory, Clock.systemUTC())
         .issueInvitations(
             List.of(readRoster().findMember("amina").enrolment()), Map.of(), true, Duration.ZERO);
-    assertThat(runWithRegister("sync", "device_id\ngrace\njoy\n", "--apply", "--revoke-missing"))
+    assertThat(
+            runWithRegister("sync", "device_id\ngrace\njoy\n", "--apply", "--revoke-missing=amina"))
         .isZero();
 
     assertThat(runWithRegister("sync", REGISTER, "--apply")).isZero();
 
     assertThat(readInvitations()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "enroll, 7, 007",
-    "enroll, 7, CHW24-007",
-    "invite, 7, 007",
-    "enroll, 007, 7",
-    "enroll, CHW-7, 7",
-    "invite, 007K, 7",
-    "enroll, 7, 007K",
-    "enroll, CHW-007, CHW-7",
-    "enroll, 007-2024, 7",
-    "invite, 000, 0",
-    "enroll, 0012, 012"
-  })
-  void formattedIdDoesNotReplaceItsPlainNumber(String command, String knownId, String id)
-      throws IOException {
-    assertThat(runProgram(command, knownId, "--village", "Kisian")).isZero();
-    String register = REGISTER + id + ",,Kisian,,\n";
-
-    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing")).isEqualTo(2);
-
-    assertThat(output).contains(id, "as '" + knownId + "'");
-    assertThat(runWithRegister("sync", register + knownId + ",,,,\n")).isZero();
   }
 
   @ParameterizedTest

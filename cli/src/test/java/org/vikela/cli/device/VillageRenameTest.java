@@ -37,14 +37,13 @@ class VillageRenameTest {
     runProgram("revoke", "joy");
     String rows = "grace,Masseno\njuma,Masseno\nward,\n";
 
-    String output = syncVillages(rows);
+    runProgram("rename-village", "maseno", "Masseno");
 
     runProgram("enroll", "joy", "--replace");
     for (String id : List.of("grace", "joy", "ward")) {
       assertThat(readMember(id).villageIndex()).as(id).isZero();
       assertThat(readMember(id).enrolment().village()).isEqualTo("Masseno");
     }
-    assertThat(output).contains("rename", "becomes 'Masseno'").doesNotContain("reach nobody");
     Invitation invitation = new Invitations(directory, Clock.systemUTC()).readInvitations().get(0);
     assertThat(invitation.enrolment().village()).isEqualTo("Masseno");
     assertThat(invitation.facilities().get(0).village()).isEqualTo("Masseno");
@@ -53,8 +52,8 @@ class VillageRenameTest {
 
   @Test
   void formerNameCanReturnOrNameAnotherVillage() throws IOException {
-    syncVillages("amina,Kissian\n");
-    syncVillages("amina,Kisian\n");
+    runProgram("rename-village", "Kisian", "Kissian");
+    runProgram("rename-village", "Kissian", "Kisian");
     runProgram("enroll", "juma", "--village", "Kissian");
 
     assertThat(readMember("amina").villageIndex()).isOne();
@@ -65,7 +64,6 @@ class VillageRenameTest {
   @CsvSource({
     "Luanda, Maseno, Kisian, false",
     "Luanda, Luanda, Maseno, true",
-    "Luanda, Ebusakami, Kisian, true",
     "Kisian, Kisian, Kisian, true"
   })
   void moveRenamesNoVillage(
@@ -77,6 +75,36 @@ class VillageRenameTest {
 
     assertThat(readMember("grace").villageIndex()).isPositive();
     assertThat(output.contains("reach nobody")).as(output).isEqualTo(emptiesVillage);
+  }
+
+  @Test
+  void syncRefusesWhatMayBeARenameOrAMove() throws IOException {
+    String register = writeRegister("device_id,village\ngrace,Luanda\njoy,Luanda\n");
+
+    assertThat(runProgram(2, "sync", "--apply", "--csv", register))
+        .contains("leaves village 'Maseno'", "'Luanda' is new", "rename-village");
+
+    assertThat(readMember("grace").enrolment().village()).isEqualTo("Maseno");
+    runProgram("edit", "grace", "--village", "Luanda");
+    assertThat(runProgram("sync", "--apply", "--csv", register)).contains("reach nobody");
+    assertThat(readMember("joy").villageIndex()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Ahero, Luanda, no village 'Ahero'",
+    "Maseno, KISIAN, exists already",
+    "Maseno, ' ', village",
+    "Kisian, Ahero, no working device"
+  })
+  void invalidRenameChangesNothing(String formerName, String name, String expected)
+      throws IOException {
+    runProgram("revoke", "amina");
+    byte[] roster = Files.readAllBytes(directory.resolve("roster.bin"));
+
+    assertThat(runProgram(2, "rename-village", formerName, name)).contains(expected);
+
+    assertThat(directory.resolve("roster.bin")).hasBinaryContent(roster);
   }
 
   @Test
@@ -111,13 +139,17 @@ class VillageRenameTest {
 
   /** Returns the output of a command that must succeed. */
   private String runProgram(String command, String... arguments) {
+    return runProgram(0, command, arguments);
+  }
+
+  private String runProgram(int expectedStatus, String command, String... arguments) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     String[] line =
         Stream.concat(Stream.of("program", command, directory.toString()), Stream.of(arguments))
             .toArray(String[]::new);
     int status = VikelaCommand.createCommandLine().setOut(writer).setErr(writer).execute(line);
-    assertThat(status).as(output.toString()).isZero();
+    assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
     return output.toString();
   }
 }

@@ -24,4 +24,8 @@ public record Enrolment(String deviceId, String name, String village, boolean pu
           field + " must have 1 to " + MAX_TEXT_LENGTH + " characters, got " + value.length());
     }
   }
+
+  public Enrolment withVillage(String newVillage) {
+    return new Enrolment(deviceId, name, newVillage, publisher);
+  }
 }

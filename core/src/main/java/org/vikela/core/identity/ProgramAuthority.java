@@ -89,20 +89,30 @@ public final class ProgramAuthority {
    * assignments. Only revoked entries keep the former name.
    */
   public void renameVillage(int villageIndex, String name) {
-    if (hasVillage(name)) {
+    if (villages.containsKey(Names.getComparisonKey(name))) {
       throw new IllegalArgumentException("village '" + name + "' exists already");
     }
-    villages.put(Names.getComparisonKey(name), new Village(villageIndex, name));
-    for (Member member : listMembers()) {
-      Enrolment previous = member.enrolment();
-      if (member.villageIndex() == villageIndex && !member.revoked()) {
-        editMember(new Enrolment(previous.deviceId(), previous.name(), name, previous.publisher()));
-      }
+    List<Member> residents =
+        listMembers().stream()
+            .filter(member -> member.villageIndex() == villageIndex && !member.revoked())
+            .collect(Collectors.toList());
+    if (residents.isEmpty()) {
+      throw new IllegalArgumentException(
+          "village '"
+              + getVillageName(villageIndex)
+              + "' has no working device to carry a new name");
     }
+    villages.put(Names.getComparisonKey(name), new Village(villageIndex, name));
+    residents.forEach(member -> editMember(member.enrolment().withVillage(name)));
   }
 
-  public boolean hasVillage(String name) {
-    return villages.containsKey(Names.getComparisonKey(name));
+  /** Throws an {@link IllegalArgumentException} for an unknown {@code name}. */
+  public int getVillageIndex(String name) {
+    Village village = villages.get(Names.getComparisonKey(name));
+    if (village == null) {
+      throw new IllegalArgumentException("the roster has no village '" + name + "'");
+    }
+    return village.index();
   }
 
   public String getVillageName(int villageIndex) {

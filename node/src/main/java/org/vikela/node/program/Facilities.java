@@ -1,8 +1,12 @@
 package org.vikela.node.program;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
@@ -30,6 +34,33 @@ public final class Facilities {
             Objects.requireNonNullElse(village, first.village()).strip(),
             false),
         memberIds);
+  }
+
+  /** Returns the earliest invited member of each facility, by facility id. */
+  static Map<String, Enrolment> findFirstMembers(Collection<Invitation> invitations) {
+    Map<String, Enrolment> members = new HashMap<>();
+    for (Invitation invitation : invitations) {
+      invitation
+          .facilities()
+          .forEach(facility -> members.putIfAbsent(facility.deviceId(), invitation.enrolment()));
+    }
+    return members;
+  }
+
+  /** Puts each facility in its earliest invited member's village, whoever enrols first. */
+  static List<Invitation> assignVillages(Collection<Invitation> invitations) {
+    Map<String, Enrolment> firstMembers = findFirstMembers(invitations);
+    UnaryOperator<Enrolment> assignVillage =
+        facility ->
+            facility.withVillage(
+                Objects.requireNonNull(firstMembers.get(facility.deviceId())).village());
+    return invitations.stream()
+        .map(
+            invitation ->
+                invitation.withDetails(
+                    invitation.enrolment(),
+                    invitation.facilities().stream().map(assignVillage).toList()))
+        .toList();
   }
 
   /** Returns the device indexes of a facility's members, with the suspended ones. */

@@ -26,14 +26,12 @@ final class InvitationEditor {
   private final Map<String, String> newIdsByKey = new HashMap<>();
   private final Set<String> usedSelectors = new HashSet<>();
   private final SecureRandom random = new SecureRandom();
-  private final FacilityVillages facilityVillages;
   private final List<Invitation> storedInvitations;
 
   InvitationEditor(Invitations invitations) throws IOException {
     this.invitations = invitations;
     storedInvitations = invitations.readInvitations();
     storedInvitations.forEach(this::putInvitation);
-    facilityVillages = new FacilityVillages(invitationsById.values());
   }
 
   List<Invitation> listInvitations(ProgramAuthority authority, Set<Invitation.State> states) {
@@ -122,7 +120,7 @@ final class InvitationEditor {
     List<Invitation> saved =
         InvitationCorrections.assignRevisions(
             storedInvitations,
-            facilityVillages.updateVillages(invitationsById.values()),
+            Facilities.assignVillages(invitationsById.values()),
             invitations.clock());
     new ProgramRosterFile(invitations.directory()).saveInvitations(saved);
     DurableFiles.writeAtomically(invitations.getFile(), Json.MAPPER.writeValueAsBytes(saved));

@@ -6,7 +6,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +189,20 @@ public final class ProgramDirectory implements Closeable {
     return result;
   }
 
+  /** Renames a village in the invitations and then the roster, so a crash leaves it repeatable. */
+  public void renameVillage(String formerName, String name) throws IOException {
+    ProgramAuthority authority = loadAuthority();
+    authority.renameVillage(authority.getVillageIndex(formerName), name);
+    String formerKey = Names.getComparisonKey(formerName);
+    updateInvitations(
+        invitation ->
+            Names.getComparisonKey(invitation.enrolment().village()).equals(formerKey)
+                ? invitation.withDetails(
+                    invitation.enrolment().withVillage(name), invitation.facilities())
+                : invitation);
+    saveRoster(authority.encodeRoster());
+  }
+
   @Override
   public void close() throws IOException {
     lock.close();
@@ -230,18 +243,7 @@ public final class ProgramDirectory implements Closeable {
       handsets.add(new Handset(member, new DataDirectory(path)));
       items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed));
     }
-    FacilityVillages villages =
-        new FacilityVillages(
-            new Invitations(directory, Clock.systemUTC())
-                .readInvitations().stream()
-                    .filter(
-                        invitation ->
-                            invitation.getState(null, Instant.now()) != Invitation.State.EXPIRED)
-                    .toList());
-    memberIdsByFacility.forEach(
-        (id, memberIds) ->
-            Facilities.joinFacility(
-                authority, id, villages.findInvitedVillage(id, memberIds), memberIds));
+    joinFacilities(authority, memberIdsByFacility);
     byte[] roster = authority.encodeRoster();
     try {
       staging.writeDirectories(items, roster);
@@ -250,6 +252,23 @@ public final class ProgramDirectory implements Closeable {
       staging.resolveDirectories();
     }
     return handsets;
+  }
+
+  /** A new facility is in the village of its earliest invited member, or else of its first one. */
+  private void joinFacilities(
+      ProgramAuthority authority, Map<String, List<String>> memberIdsByFacility)
+      throws IOException {
+    Map<String, Enrolment> firstMembers =
+        Facilities.findFirstMembers(
+            new Invitations(directory, Clock.systemUTC()).listOpenInvitations());
+    memberIdsByFacility.forEach(
+        (id, memberIds) -> {
+          Enrolment first = firstMembers.get(id);
+          if (first != null && memberIds.contains(first.deviceId())) {
+            first = authority.getMember(first.deviceId()).enrolment();
+          }
+          Facilities.joinFacility(authority, id, first == null ? null : first.village(), memberIds);
+        });
   }
 
   static void requireValidIds(List<Enrolment> enrolments) {

@@ -41,7 +41,6 @@ public record Register(
     enrolments.forEach(enrolment -> enrolmentsById.put(enrolment.deviceId(), enrolment));
     Map<String, List<String>> memberIds = new LinkedHashMap<>();
     memberIdsByFacility.forEach((id, ids) -> memberIds.put(id, new ArrayList<>(ids)));
-    FacilityVillages villages = new FacilityVillages(invitations);
     for (Invitation invitation : invitations) {
       String id = invitation.enrolment().deviceId();
       Enrolment listed = enrolmentsById.get(id);
@@ -57,9 +56,7 @@ public record Register(
       }
       if (!statedFacilities.containsKey(id) && (columns == null || !listsAllMemberships)) {
         for (Enrolment facility : invitation.facilities()) {
-          List<String> ids =
-              memberIds.computeIfAbsent(facility.deviceId(), key -> new ArrayList<>());
-          ids.add(villages.wasFirstMember(listed, facility) ? 0 : ids.size(), id);
+          memberIds.computeIfAbsent(facility.deviceId(), key -> new ArrayList<>()).add(id);
         }
       }
     }
@@ -67,7 +64,6 @@ public record Register(
         List.copyOf(enrolmentsById.values()), memberIds, listsAllMemberships, statedColumnsById);
   }
 
-  /** A new facility is in the village of its first listed member, whichever member enrols first. */
   Map<String, List<Enrolment>> indexFacilitiesByMember() {
     Map<String, String> villages =
         enrolments.stream().collect(Collectors.toMap(Enrolment::deviceId, Enrolment::village));

@@ -19,6 +19,7 @@ import org.vikela.core.identity.Names;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.PublicKeys;
+import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.KeyFile;
 
 /**
@@ -31,8 +32,6 @@ public final class RegisterSync {
     REVOKE,
     RETIRE,
     UNINVITE,
-    /** The id is a village's name. */
-    RENAME,
     EDIT,
     LEAVE,
     JOIN,
@@ -49,16 +48,12 @@ public final class RegisterSync {
    * How a register is applied.
    *
    * @param createsDirectories whether a new device gets a data directory instead of an invitation
-   * @param missingAction {@code REVOKE}, {@code RETIRE} or {@code KEEP}, for the devices that the
-   *     register lacks. The first two also end their invitations.
-   * @param renamesVillages whether a village is renamed if all its devices get one new name
+   * @param missingActions {@code REVOKE}, {@code RETIRE} or {@code KEEP}, by the id of a device
+   *     that the register lacks. The first two also end its invitation. Any other device stays.
    * @param validity the lifetime of a new invitation
    */
   public record Options(
-      boolean createsDirectories,
-      Action missingAction,
-      boolean renamesVillages,
-      Duration validity) {}
+      boolean createsDirectories, Map<String, Action> missingActions, Duration validity) {}
 
   /** The detail of a village whose last working device moves away. */
   public static final String EMPTIED_VILLAGE =
@@ -81,7 +76,11 @@ public final class RegisterSync {
   private final List<Invitation> newInvitations = new ArrayList<>();
   private final List<Invitation> earlierInvitations = new ArrayList<>();
   private final List<Invitation> inheritedInvitations = new ArrayList<>();
-  private final VillageRenames renames = new VillageRenames();
+  private final List<String> newIds = new ArrayList<>();
+
+  /** The working devices and open invitations with no row and no {@link Options#missingActions}. */
+  private final Set<String> undecidedIds = new TreeSet<>();
+
   private boolean invitationsChanged;
 
   /**
@@ -107,11 +106,8 @@ public final class RegisterSync {
             .map(Names::getComparisonKey)
             .collect(Collectors.toCollection(HashSet::new));
     planMissingDevices();
-    if (options.renamesVillages()) {
-      planRenames();
-    }
     Set<Integer> emptiedVillages = collectOccupiedVillages();
-    register.enrolments().forEach(row -> planRow(renames.renameVillage(row)));
+    register.enrolments().forEach(this::planRow);
     planFacilities();
     validateNewDevices();
     emptiedVillages.removeAll(collectOccupiedVillages());
@@ -122,6 +118,21 @@ public final class RegisterSync {
 
   public List<Change> listChanges() {
     return changes.stream().sorted(Comparator.comparing(Change::action)).toList();
+  }
+
+  /**
+   * Returns the decisions that a person must make before {@link #applyChanges}. A missing device
+   * needs one beside a new id, or if the caller {@code withdrawsDevices}.
+   */
+  public List<String> listAmbiguities(boolean withdrawsDevices) throws IOException {
+    List<String> messages = new ArrayList<>();
+    if (!undecidedIds.isEmpty() && (withdrawsDevices || !newIds.isEmpty())) {
+      messages.add(RegisterAmbiguities.describeMissingIds(undecidedIds, newIds));
+    }
+    RegisterAmbiguities ambiguities = new RegisterAmbiguities(program.readRoster(), trial);
+    ambiguities.describeVillages().forEach(messages::add);
+    ambiguities.describeFacilities().forEach(messages::add);
+    return messages;
   }
 
   /**
@@ -154,13 +165,25 @@ public final class RegisterSync {
   }
 
   private void planMissingDevices() {
+    options
+        .missingActions()
+        .forEach(
+            (id, action) -> {
+              if (action != Action.KEEP && listedIds.contains(id)) {
+                throw new IllegalArgumentException(
+                    "'%s' has a row in the register; delete that, or use 'vikela program %s'"
+                        .formatted(id, Json.formatEnum(action)));
+              }
+            });
     for (Member member : List.copyOf(trial.listMembers())) {
       String id = member.enrolment().deviceId();
       if (member.isActiveDevice() && !listedIds.contains(id)) {
-        changes.add(new Change(options.missingAction(), id, MISSING));
-        if (options.missingAction() == Action.REVOKE) {
+        Action action = getMissingAction(id);
+        undecidedIds.add(id);
+        changes.add(new Change(action, id, MISSING));
+        if (action == Action.REVOKE) {
           addRosterStep(authority -> authority.revoke(id));
-        } else if (options.missingAction() == Action.RETIRE) {
+        } else if (action == Action.RETIRE) {
           addRosterStep(authority -> authority.retire(id));
         }
       }
@@ -169,52 +192,28 @@ public final class RegisterSync {
         invitations.listInvitations(
             trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED))) {
       String id = invitation.enrolment().deviceId();
-      if (!listedIds.contains(id) && options.missingAction() != Action.KEEP) {
-        changes.add(new Change(Action.UNINVITE, id, MISSING));
-        invitations.removeInvitation(id);
-        invitationsChanged = true;
-      } else if (!listedIds.contains(id) && invitation.generation() == 0) {
-        changes.add(new Change(Action.KEEP, id, "invited, but " + MISSING));
+      if (!listedIds.contains(id)) {
+        planMissingInvitation(id, invitation);
       }
+    }
+    undecidedIds.removeAll(options.missingActions().keySet());
+  }
+
+  private void planMissingInvitation(String id, Invitation invitation) {
+    if (invitations.findOpenInvitation(id, trial) != null) {
+      undecidedIds.add(id);
+    }
+    if (getMissingAction(id) != Action.KEEP) {
+      changes.add(new Change(Action.UNINVITE, id, MISSING));
+      invitations.removeInvitation(id);
+      invitationsChanged = true;
+    } else if (invitation.generation() == 0) {
+      changes.add(new Change(Action.KEEP, id, "invited, but " + MISSING));
     }
   }
 
-  /**
-   * An expired invitation without a row stays expired, so it does not prevent its village's rename.
-   * Only a replacement follows the rename, as its predecessor does.
-   */
-  private void planRenames() {
-    Set<Invitation> abandoned =
-        invitations.listInvitations(trial, Set.of(Invitation.State.EXPIRED)).stream()
-            .filter(invitation -> !listedIds.contains(invitation.enrolment().deviceId()))
-            .collect(Collectors.toSet());
-    renames
-        .detectRenames(
-            trial,
-            register,
-            invitations
-                .listInvitations(trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED))
-                .stream()
-                .filter(invitation -> !abandoned.contains(invitation))
-                .toList())
-        .forEach(
-            (index, name) -> {
-              String detail =
-                  "this village becomes '" + name + "', and keeps its alerts and assignments";
-              changes.add(new Change(Action.RENAME, trial.getVillageName(index), detail));
-              villageKeys.add(Names.getComparisonKey(name));
-              addRosterStep(authority -> authority.renameVillage(index, name));
-            });
-    for (Invitation invitation :
-        invitations.listInvitations(trial, Set.of(Invitation.State.values()))) {
-      Invitation renamed = renames.renameVillages(invitation);
-      if (abandoned.contains(invitation) && invitation.generation() == 0) {
-        renamed = renamed.withDetails(invitation.enrolment(), renamed.facilities());
-      }
-      if (!renamed.equals(invitation)) {
-        putInvitation(renamed);
-      }
-    }
+  private Action getMissingAction(String id) {
+    return options.missingActions().getOrDefault(id, Action.KEEP);
   }
 
   private Set<Integer> collectOccupiedVillages() {
@@ -229,10 +228,10 @@ public final class RegisterSync {
     Member member = trial.findMember(id);
     Invitation open = invitations.findOpenInvitation(id, trial);
     Invitation expired = invitations.findInvitation(id, trial, Invitation.State.EXPIRED);
-    List<Enrolment> facilities =
-        facilitiesByMember.getOrDefault(id, List.of()).stream()
-            .map(renames::renameVillage)
-            .toList();
+    List<Enrolment> facilities = facilitiesByMember.getOrDefault(id, List.of());
+    if (member == null && open == null && expired == null) {
+      newIds.add(id);
+    }
     if (open != null) {
       planInvitationEdit(open, editInvitation(open, member, row, facilities));
     }

@@ -65,11 +65,6 @@ public final class Workbooks {
     return convertSheets(file, NumberFormats::formatIdentifier);
   }
 
-  /** As {@link #convertSheets(Path)}, but applies no number format. */
-  public static Map<String, String> convertRawSheets(Path file) {
-    return convertSheets(file, (digits, format) -> digits);
-  }
-
   private static String convertRows(
       List<Row> rows,
       List<CellRangeAddress> mergedRanges,

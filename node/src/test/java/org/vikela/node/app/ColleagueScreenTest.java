@@ -77,6 +77,15 @@ class ColleagueScreenTest {
     browser.waitForText("#note-pane", "has corrected this note");
     browser.waitForText("#note-pane", "41 kg");
     browser.saveScreenshot("held-back-correction");
+    for (String language : List.of("fr", "sw")) {
+      browser.clickElement("#tab-device");
+      browser.clickElement("#language option[value=" + language + "]");
+      browser.waitForProperty("html", "lang", language);
+      browser.clickElement("#tab-inbox");
+      browser.clickElement("#main-pane a[href='#inbox/2']");
+      browser.waitForText("#note-pane", language.equals("fr") ? "a corrigé" : "amesahihisha");
+      browser.saveScreenshot("held-back-correction-" + language);
+    }
 
     program.startNode("amina", clinic);
     browser.waitForCount("#waiting-banner[hidden]", 1);

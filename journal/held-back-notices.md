@@ -29,4 +29,8 @@ with a mark for each holder. A member announces it while she lacks the note, a p
 **Cost.** One more feed request in a session of two members, and one summary for each such note. A device keeps at most 4,096 records, and 256 of one sender.
 A 0.5.0 member ignores the request and never makes it, so she has no notice and is otherwise unaffected.
 
+**Tests.** `CorrectionBurnTest` turns half of a run's notes into corrections, edits and retractions. Its first facility runs rarely held a note back, so some notes now
+lose their spare tokens. Seed 46 then found a held-back 0.5.0 edit whose original arrived after it, and stayed unmarked. Eight planted faults each failed a check within nine seeds:
+no mark, no shared record, a mark that is never cleared, a record that outlives its note, no link, a link to any form, a retraction in place of a correction, and a correction that stays missing.
+
 **Not solved.** If the only holder never returns, the notice lasts until `HELD_UNTIL`, or until she is removed.

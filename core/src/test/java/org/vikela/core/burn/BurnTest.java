@@ -23,7 +23,7 @@ import org.vikela.core.testing.TestRadio;
  * names its seed.
  */
 class BurnTest {
-  private static final int SEED_COUNT = 100;
+  static final int SEED_COUNT = 100;
   private static final int MAX_SEARCHED_SEEDS = 500;
   static final int ACTION_COUNT = 150;
   private static final int EXHAUSTIVE_ACTION_COUNT = 25;
@@ -293,7 +293,7 @@ class BurnTest {
    * Runs the seeds from {@code firstSeed} until one has {@code expectedEvent}. Any change of a
    * frame moves a rare event to other seeds, and each seed on the way must pass too.
    */
-  private static void runSeedsUntil(
+  static void runSeedsUntil(
       String expectedEvent, long firstSeed, Function<Long, Map<String, Long>> runner) {
     assertThat(
             LongStream.range(firstSeed, firstSeed + MAX_SEARCHED_SEEDS)
@@ -302,7 +302,7 @@ class BurnTest {
         .isTrue();
   }
 
-  private static void runSeeds(
+  static void runSeeds(
       String property,
       int defaultCount,
       Function<Long, Map<String, Long>> runner,

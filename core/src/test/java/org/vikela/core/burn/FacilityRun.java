@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.MessageInspector;
@@ -42,6 +42,7 @@ final class FacilityRun {
   private static final String FACILITY = "clinic";
   private static final int ACTION_COUNT = 200;
   private static final int MAX_BODY_BYTES = 20_000;
+  private static final long RETENTION_SECONDS = 12 * 3_600;
   private static final int SENT_DELETION_INTERVAL = 11;
 
   final World world;
@@ -56,6 +57,8 @@ final class FacilityRun {
   private final HandoverCutter cutter;
   private boolean cancelsNotes;
   private @Nullable DisputeWorkload disputes;
+  private @Nullable CorrectionWorkload corrections;
+  private boolean hasRetention;
   private final ManualWorkload manual;
 
   FacilityRun(long seed) {
@@ -97,6 +100,23 @@ final class FacilityRun {
         });
   }
 
+  /** Every other seed has a retention period. */
+  static Map<String, Long> runSeedWithCorrections(long seed) {
+    return runConfigured(
+        seed,
+        run -> {
+          run.cancelsNotes = true;
+          run.corrections = new CorrectionWorkload(run.world, seed, true);
+          run.hasRetention = seed % 2 == 0;
+          if (run.hasRetention) {
+            run.authority.setSettings(new ProgramSettings(RETENTION_SECONDS));
+            run.faults
+                .getAuthority()
+                .pushRoster(run.network.getDevices().toArray(TestDevice[]::new));
+          }
+        });
+  }
+
   private static Map<String, Long> runConfigured(long seed, Consumer<FacilityRun> configurer) {
     try {
       FacilityRun run = new FacilityRun(seed);
@@ -124,6 +144,10 @@ final class FacilityRun {
       manual.runRandomCall();
       if (disputes != null) {
         disputes.runRandomCall(notes, (double) index / ACTION_COUNT);
+      }
+      if (corrections != null) {
+        corrections.overtakeRandomNote(
+            listMembers(), sender -> sendNote(sender, NoteWorkload.MAX_TTL_MICROS));
       }
       if (index % SENT_DELETION_INTERVAL == 0 && !notes.isEmpty()) {
         deleteSentNote(notes.get(index / 2 % notes.size()));
@@ -180,7 +204,7 @@ final class FacilityRun {
         new NoteRequest(
                 FACILITY, body, world.pickFrom(List.of(Priority.values())), ttlMicros, "", null)
             .withAttachments(AttachmentChecker.createAttachments(notes.size()));
-    return sendRequest(sender, request);
+    return sendRequest(sender, world.requestEditor.apply(sender, request));
   }
 
   /** A retraction is a note like any other to every checker but {@link DisputeWorkload}. */
@@ -306,6 +330,11 @@ final class FacilityRun {
       }
     }
     faults.getAuthority().pushRoster(network.getDevices().toArray(TestDevice[]::new));
+    if (corrections != null) {
+      corrections.stopEditing();
+      meetMembers(listMembers());
+      corrections.verifyNoticesAgree(listMembers());
+    }
     List<FacilityNote> live = notes.stream().filter(this::isLiveAtSender).toList();
     List<FacilityNote> deliverable = notes.stream().filter(this::isDeliverable).toList();
     meetMembers();
@@ -320,13 +349,17 @@ final class FacilityRun {
     probes.forEach(this::verifyConfirmed);
     deliverable.forEach(this::verifyShown);
     Map<TestDevice, Map<Long, String>> inboxes = new LinkedHashMap<>();
-    listMembers().forEach(member -> inboxes.put(member, readNoteStates(member)));
+    listMembers().forEach(member -> inboxes.put(member, NoteStates.readStates(member)));
     for (FacilityNote note : notes) {
       Map<TestDevice, String> sharedStates = new LinkedHashMap<>();
       inboxes.forEach(
           (member, inbox) ->
               sharedStates.put(member, inbox.getOrDefault(note.messageId, "absent")));
       note.localDeleters.forEach(member -> sharedStates.remove(member, "deleted"));
+      // Retention spares unread notes, and each member applies it by herself.
+      if (hasRetention && note.readByMember && sharedStates.values().removeIf("deleted"::equals)) {
+        world.countEvent(note.deletedByMember ? "note deleted" : "note erased by retention");
+      }
       Collection<String> states = sharedStates.values();
       world.assertTrue(
           note.deletedByMember || !states.contains("deleted"),
@@ -401,7 +434,8 @@ final class FacilityRun {
 
   private void verifyConfirmed(FacilityNote note) {
     OutboxEntry entry = TestApp.getOutboxEntry(note.sender, note.messageId);
-    if (listMembers().stream().filter(member -> !hasDeletedLocally(member, note)).count() < 2
+    if (listMembers().stream().filter(member -> !NoteStates.hasDeletedLocally(member, note)).count()
+            < 2
         && !hasReplication(note.sender, entry, Replication.CONFIRMED)) {
       // Her tombstone refuses the note and is no copy, so the sender must be told of one holder.
       world.assertTrue(
@@ -422,11 +456,6 @@ final class FacilityRun {
     verifyShown(note);
   }
 
-  private static boolean hasDeletedLocally(TestDevice member, FacilityNote note) {
-    return note.localDeleters.contains(member)
-        && "deleted".equals(readNoteStates(member).get(note.messageId));
-  }
-
   private static boolean hasReplication(
       TestDevice sender, OutboxEntry entry, Replication expected) {
     return sender.read(services -> services.messages().findReplication(entry) == expected);
@@ -443,41 +472,21 @@ final class FacilityRun {
                         || note.localDeleters.contains(holder));
     world.assertTrue(
         listMembers().stream()
-                .allMatch(member -> readNoteStates(member).containsKey(note.messageId))
+                .allMatch(member -> NoteStates.readStates(member).containsKey(note.messageId))
             || (everyHolderLost && note.replicated),
         "a member lacks a confirmed or deliverable note",
         note);
   }
 
-  private static Map<Long, String> readNoteStates(TestDevice member) {
-    Map<Long, String> states = new TreeMap<>();
-    for (InboxEntry entry : TestApp.readInbox(member)) {
-      if (entry.messageId() != null) {
-        states.put(entry.messageId(), describeState(entry));
-      }
-    }
-    return states;
-  }
-
-  private static String describeState(InboxEntry entry) {
-    InboxEntry.Message message = entry.message();
-    return message == null
-        ? "deleted"
-        : "%s from %s, read %s, retracted by %s, disputed %s, rejected %s"
-            .formatted(
-                entry.kind(),
-                entry.sender().enrolment(),
-                entry.marks().read(),
-                message.retractionId(),
-                message.disputedRetractionId(),
-                message.rejectedRetractionId());
-  }
-
   /** Every device meets every member three times, as the first session may end in a fence. */
   private void meetMembers() {
+    meetMembers(world.listEnrolled());
+  }
+
+  private void meetMembers(List<TestDevice> visitors) {
     for (int round = 0; round < 3; round++) {
       for (TestDevice member : listMembers()) {
-        world.listEnrolled().stream()
+        visitors.stream()
             .filter(device -> !device.equals(member))
             .forEach(device -> network.runSessions(device, member));
       }

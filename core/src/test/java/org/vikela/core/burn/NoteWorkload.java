@@ -66,7 +66,12 @@ final class NoteWorkload {
         new NoteRequest(destination.getDeviceId(), body, priority, ttlMicros, "", "key-" + serial)
             .withAttachments(AttachmentChecker.createAttachments(serial));
     Submission submission =
-        new Submission(serial, sender, destination, request, world.network.getNowMicros());
+        new Submission(
+            serial,
+            sender,
+            destination,
+            world.requestEditor.apply(sender, request),
+            world.network.getNowMicros());
     submissions.add(submission);
     Optional<OutboxEntry> answer =
         world.tryCall(sender, services -> saveNote(services, submission));

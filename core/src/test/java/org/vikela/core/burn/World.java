@@ -9,12 +9,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.FaultyStore;
@@ -65,6 +67,9 @@ final class World {
 
   /** How often each kind of event occurred; shows that the seeds reach the cases they should. */
   final Map<String, Long> eventCounts = new TreeMap<>();
+
+  /** Gives each note of a workload its final form. */
+  BiFunction<TestDevice, NoteRequest, NoteRequest> requestEditor = (sender, request) -> request;
 
   World(long seed) {
     random = new SplittableRandom(seed);

@@ -73,6 +73,21 @@ class FormEditTest extends FacilityFixture {
   }
 
   @Test
+  void editThatIsHeldBackMarksAnOriginalThatArrivesAfterIt() {
+    long originalId = sendForm(worker, "a", "");
+    network.runSessions(worker, secondCarrier);
+    discardSpareTokens(copy -> true);
+    long delayedId = sendNote("delayed");
+    discardSpareTokens(copy -> copy.getMessageId() == delayedId);
+    long editId = sendForm(worker, "b", "a");
+    network.runSessions(worker, carrier, dayNurse);
+
+    network.runSessions(secondCarrier, nightNurse, dayNurse, nightNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, originalId).missingCorrectionId()).isEqualTo(editId);
+  }
+
+  @Test
   void editReplacesNoFormOfAnotherSenderAndNoCycleHidesEveryVersion() {
     long foreignId = sendForm(carrier, "a", "");
     long firstId = sendForm(worker, "a", "b");

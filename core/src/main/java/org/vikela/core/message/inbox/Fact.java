@@ -43,7 +43,7 @@ public enum Fact {
 
   /**
    * The subject is a correction by the note's sender that is held back, or that names the note only
-   * by its ODK instance id. The version is its sender's incarnation.
+   * by its ODK instance id.
    */
   CORRECTED_BY(20),
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.app.OdkHeader;
 import org.vikela.core.kernel.Transaction;
@@ -41,12 +40,17 @@ final class FormEdits {
         : null;
   }
 
-  /** Returns the notes that a note of {@code sender}, which is not in the inbox, replaces. */
-  List<Long> listCorrectedIds(int sender, NoteContent content) {
+  /**
+   * Lets a held-back note mark the originals that arrive later, and returns the notes that it is
+   * known to replace.
+   */
+  List<Long> addHeldNote(int sender, long messageId, NoteContent content) {
     OdkHeader header = content.correctedIds().isEmpty() ? findHeader(content) : null;
-    return header == null || !isEdit(header)
-        ? content.correctedIds()
-        : findOriginalIds(sender, header, log.getEntryCount());
+    if (header == null || !isEdit(header)) {
+      return content.correctedIds();
+    }
+    addEditId(sender, header.deprecatedId(), messageId);
+    return findOriginalIds(sender, header, log.getEntryCount());
   }
 
   /** Links the submission in {@code stored} to its originals, and to edits that preceded it. */
@@ -94,20 +98,18 @@ final class FormEdits {
   /** Two forms that name each other would hide each other, so the second link is not made. */
   private void linkNotes(int sender, long originalId, long editId) {
     StoredRecord original = log.getRecords().findNote(sender, originalId);
-    InboxRecord edit = log.getRecords().findRecord(sender, editId);
     if (original == null
-        || edit == null
         || originalId == editId
         || original.record.listCorrectedIds().contains(editId)) {
       return;
     }
-    InboxEditor editor = log.getEditor();
-    editor.mergeFacts(
-        original,
-        Facts.NONE.withVersion(Fact.CORRECTED_BY, editId, edit.stream().senderIncarnation()));
-    editor.mergeFacts(
-        Objects.requireNonNull(log.getRecords().findNote(sender, editId)),
-        Facts.NONE.withVersion(Fact.CORRECTS, originalId, original.record.sequence()));
+    log.getEditor().mergeFacts(original, Facts.NONE.withVersion(Fact.CORRECTED_BY, editId, 1));
+    StoredRecord edit = log.getRecords().findNote(sender, editId);
+    if (edit != null) {
+      log.getEditor()
+          .mergeFacts(
+              edit, Facts.NONE.withVersion(Fact.CORRECTS, originalId, original.record.sequence()));
+    }
   }
 
   private void addEditId(int sender, String deprecatedId, long editId) {

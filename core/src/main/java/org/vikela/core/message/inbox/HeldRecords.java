@@ -263,12 +263,12 @@ public final class HeldRecords implements SharedItems {
   private void markNote(InboxRecord held, long messageId) {
     StoredRecord stored = log.getRecords().findNote(held.stream().sender(), messageId);
     if (stored != null) {
-      Fact fact =
-          Objects.equals(held.findRetractedId(), messageId) ? Fact.RETRACTED_BY : Fact.CORRECTED_BY;
-      log.getEditor()
-          .mergeFacts(
-              stored,
-              Facts.NONE.withVersion(fact, held.messageId(), held.stream().senderIncarnation()));
+      Facts facts =
+          Objects.equals(held.findRetractedId(), messageId)
+              ? Facts.NONE.withVersion(
+                  Fact.RETRACTED_BY, held.messageId(), held.stream().senderIncarnation())
+              : Facts.NONE.withVersion(Fact.CORRECTED_BY, held.messageId(), 1);
+      log.getEditor().mergeFacts(stored, facts);
     }
   }
 

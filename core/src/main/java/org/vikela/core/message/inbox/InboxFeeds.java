@@ -23,7 +23,8 @@ public record InboxFeeds(HeldRecords heldRecords, SharedItems forms) {
         note -> {
           NoteContent content = log.getPayloads().findHeldContent(note.encodeKey());
           if (content != null) {
-            List<Long> ids = edits.listCorrectedIds(note.header().stream().sender(), content);
+            List<Long> ids =
+                edits.addHeldNote(note.header().stream().sender(), note.messageId(), content);
             heldRecords.addNote(note, content, ids, inbox.computeWaitMicros(note));
           }
         };

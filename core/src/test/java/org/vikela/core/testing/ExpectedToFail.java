@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that shows one of the README's known issues. The test runs, and fails the build if
+ * Marks a test that shows an entry of docs/known-issues.md. The test runs, and fails the build if
  * it passes or fails for another reason. {@code -Dgroups=known-issue} selects these tests.
  */
 @Target(ElementType.METHOD)

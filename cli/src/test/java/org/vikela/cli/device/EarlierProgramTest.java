@@ -8,9 +8,12 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.identity.Roster;
 import org.vikela.node.testing.CapturedRelease;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.store.DataDirectory;
 
 /** Manages the programme directories that each release wrote. */
 class EarlierProgramTest {
@@ -35,6 +38,28 @@ class EarlierProgramTest {
     }
     runCommand(0, "program", "enroll", directory, "pili", "--village", "Maseno");
     program.startNode("pili", clinic).deliverNote("clinic", "from a new device");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  void facilityKeepsTheReleasesKeyUntilAMemberLeaves(String version) throws Exception {
+    Path directory = program.getDirectory();
+    new CapturedRelease(version).extractProgram(directory);
+    program.deleteRosterCopy();
+    program.startNode("clinic");
+    runCommand(0, "program", "push", directory, "-d", program.getDataDirectory("clinic").path());
+    byte[] issuedKey = readFacilityKey();
+
+    runCommand(0, "program", "facility", "add", directory, "maseno", "juma");
+    assertThat(readFacilityKey()).isEqualTo(issuedKey);
+
+    runCommand(0, "program", "facility", "remove", directory, "maseno", "joy");
+    assertThat(readFacilityKey()).isNotEqualTo(issuedKey);
+  }
+
+  private byte[] readFacilityKey() throws Exception {
+    Roster roster = DataDirectory.readRoster(program.getDirectory().resolve("roster.bin"));
+    return roster.getLog().getKeys(roster.findMember("maseno").version()).agreementKey();
   }
 
   /** A later release may append columns and lines. */

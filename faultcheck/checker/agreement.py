@@ -77,6 +77,9 @@ def find_outdated_feeds(record):
                 listed = {item["message_id"]: item for item in items}
                 for message_id in changed_ids - {None}:
                     item, copy = listed.get(message_id, {}), feed.get(message_id) or {}
+                    if item.get("kind") == "deleted":
+                        # The feed does not follow this field of a tombstone.
+                        copy = copy | {"sender_status": item["sender_status"]}
                     if list_differences(item, copy) or item.get("index") != copy.get("index"):
                         yield node, poll["end"], message_id, list_differences(item, copy)
                 changed_ids.clear()

@@ -132,6 +132,8 @@ def has_cause(record, call):
         return True
     if status == 409 and call["operation"] in DECISIONS:
         return may_be_decided(record, call) or follows_disk_loss(record, call)
+    if status == 400 and call["answer"].get("detail", "").startswith("corrects "):
+        return record.is_erased(node, record.notes[call["request"]["corrects"]].latest, time)
     if status == 400 and call["operation"] == "handover":
         return record.get_withdrawal_time(call["request"]["device_id"]) < time
     if status == 403 and call["operation"] == "import" and "code" not in call["answer"]:

@@ -48,3 +48,13 @@ def change_entry_without_feed(sample, fields):
 def restart_feed(sample, kind):
     sample.add_event("disk", kind=kind, node="b", counter="restored")
     sample.add_poll("b", feed_restart_count=1)
+
+
+@check_rule(agreement.find_outdated_feeds, ("deleted", None), ("deleted", "0"), ("message", None))
+def revoke_without_feed(sample, values):
+    kind, retracted_id = values
+    sample.send_note("1")
+    sample.show_note("b", "1", kind, retracts=retracted_id)
+    sample.add_poll("b", feed={"1": sample.views["b"]["inbox"]["1/1"]})
+    sample.show_note("b", "1", kind, index=1, sender_status="revoked")
+    sample.add_poll("b", is_feed_current=True)

@@ -100,3 +100,11 @@ def reject_deletion_of_unmarked_repeat(sample, repeat_indexes):
 def cut_listing(sample, incarnation):
     sample.add_call("list", "a", 0)
     sample.add_poll("a", incarnation=incarnation)
+
+
+@check_rule(statuses.find_unexplained_failures, "a", "b")
+def refuse_correction(sample, wiped_node):
+    sample.send_note("1")
+    sample.lose_disk(wiped_node)
+    request, answer = {"digest": "2", "corrects": "1"}, {"detail": "corrects 1 is unknown"}
+    sample.add_call("send", "a", 400, request=request, answer=answer)

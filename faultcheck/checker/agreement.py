@@ -7,7 +7,8 @@ from .revocation import list_final_notes
 
 SHARED_FIELDS = """
     kind digest read answered forwarded retracts retracted_by disputed_by rejected_retraction
-    rejected corrects corrected_by repeat_of sender_name sender_village sender_status
+    rejected corrects corrected_by disputed_correction missing_correction repeat_of
+    sender_name sender_village sender_status
 """.split()
 
 
@@ -52,6 +53,9 @@ def find_wrong_corrections(record):
         if item["kind"] == "message" and "digest" in original:
             latest = record.notes.get(original.get("corrected_by"))
             if not latest or latest.latest < record.notes[message_id].earliest:
+                yield node, message_id, original
+        if item["kind"] == "quarantined" and "rejected" not in item and "digest" in original:
+            if not original.keys() & {"disputed_correction", "corrected_by"}:
                 yield node, message_id, original
         if correction_id := item.get("corrected_by"):
             correction = items.get((node, correction_id), {})

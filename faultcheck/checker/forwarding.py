@@ -9,11 +9,7 @@ from .statuses import RESTARTS, list_items_during
 
 KILLED_STATUS = -9
 # The kind of notice that each field of an entry requires.
-NOTICE_KINDS = {
-    "corrects": "correction",
-    "repeat_of": "repeat",
-    "rejected_retraction": "retraction_rejection",
-}
+NOTICE_KINDS = {"corrects": "correction", "repeat_of": "repeat"}
 
 
 def list_posts(record, message_id, kind, **fields):
@@ -90,24 +86,25 @@ def find_skipped_posts(record):
                 for post in record.posts[message_id]
                 if (post["node"], post["status"]) == (node, 200)
             }
-            # A forwarder notices only once an hour that an attachment has become `missing`.
-            is_waiting = any(a["state"] in ("pending", "missing") for a in attachments)
+            is_waiting = any(a["state"] == "pending" for a in attachments)
             if missing or "set_aside" in item or not (item.get("forwarded") or is_waiting):
                 yield node, message_id, missing, item.get("forwarded"), item.get("set_aside")
 
 
-def find_outdated_rejections(record):
-    """The receiver's last news of a retracted note is not that its retraction was rejected."""
+def find_outdated_decisions(record):
+    """The decision with the highest number equals the inbox's. Only a rejection needs one."""
     for (node, message_id), item in list_final_notes(record).items():
-        if node in record.settings["forwarders"] and "retracted_by" in item:
-            posts = record.posts[message_id] + record.posts[item["retracted_by"]]
-            new_posts = {}
-            for post in sorted(posts, key=lambda post: post["end"]):
-                if (post["node"], post["status"]) == (node, 200):
-                    if post["payload"]["kind"] not in ("attachment", "correction", "repeat"):
-                        new_posts.setdefault(post["key"], post["payload"]["kind"])
-            if list(new_posts.values())[-1:] == ["retraction_rejection"]:
-                yield node, item
+        retraction_id = item.get("retracted_by") or item.get("rejected_retraction")
+        if node in record.settings["forwarders"] and is_valid(item) and retraction_id:
+            posts = list_posts(record, message_id, "retraction_decision", status=200)
+            decisions = [
+                p["payload"] for p in posts if p["payload"]["retraction_id"] == retraction_id
+            ]
+            latest = max(
+                decisions, key=lambda payload: payload["number"], default={"accepted": True}
+            )
+            if latest["accepted"] != ("retracted_by" in item):
+                yield node, item, latest
 
 
 def find_false_forwarded_marks(record):

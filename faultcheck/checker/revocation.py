@@ -113,8 +113,9 @@ def find_lost_decisions(record):
     """A decision or a reading stays in force, unless another decision contradicts it."""
     items = list_final_notes(record)
     for operation, opposite, is_in_force in [
-        ("accept", None, lambda item: item["kind"] == "message"),
-        ("mark", None, lambda item: item["kind"] == "message" or "retracts" in item),
+        ("accept", "reject", lambda item: item["kind"] == "message"),
+        ("reject", "accept", lambda item: item["kind"] == "quarantined" and "rejected" in item),
+        ("mark", "reject", lambda item: item["kind"] == "message" or "retracts" in item),
         ("accept_retraction", "reject_retraction", lambda item: "retracted_by" in item),
         ("reject_retraction", "accept_retraction", lambda item: "rejected_retraction" in item),
     ]:

@@ -6,8 +6,8 @@ from .record import NO_ANSWER
 
 # These answer 409 in a state that can change between the client's poll and its call.
 CONDITIONAL_OPERATIONS = {"cancel", "retract", "delete_sent", "export", "handover", "read_title"}
-DECISIONS = {"accept", "accept_retraction", "reject_retraction"}
-RESTARTS = {"kill", "reboot", "backup", "restore", "wipe", "replace"}
+DECISIONS = {"accept", "reject", "accept_retraction", "reject_retraction"}
+RESTARTS = {"kill", "reboot", "backup", "restore", "wipe", "replace", "upgrade"}
 # A process listens before it has opened its device.
 STARTUP_DETAIL = "no device is served under this path"
 
@@ -91,7 +91,7 @@ def may_be_decided(record, call):
     interval = call | {"end": next(later_polls, call["end"])}
     return any(
         item["kind"] != "quarantined"
-        if call["operation"] == "accept"
+        if call["operation"] in ("accept", "reject")
         else "disputed_by" not in item
         for entry in entries
         for item in list_items_during(entry, interval)

@@ -12,13 +12,17 @@ def main():
     parser = argparse.ArgumentParser(prog="faultcheck.recorder", description=__doc__)
     parser.add_argument("output_directory", type=Path, help="must not exist")
     parser.add_argument("--launcher", type=Path, default="cli/target/vikela/bin/vikela")
+    parser.add_argument("--old-launcher", type=Path, help="of release 0.5.0, on which nodes start")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--first-port", type=int, default=28000, help="of 95 on loopback")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.output_directory.mkdir(parents=True)
     launcher = options.launcher.resolve(strict=True)
-    cluster = Cluster(launcher, options.output_directory.resolve(), options.first_port)
+    old_launcher = (options.old_launcher or launcher).resolve(strict=True)
+    cluster = Cluster(
+        launcher, old_launcher, options.output_directory.resolve(), options.first_port
+    )
     try:
         Run(cluster, options.seed).record_phases()
     finally:

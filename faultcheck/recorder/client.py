@@ -56,11 +56,13 @@ class Client:
 
     def read_unlocked_notes(self):
         """Returns the inbox, the outbox and further fields of the poll."""
-        self.feed.read_changes()
+        has_feed = self.node.name not in self.cluster.list_old_nodes()
+        if has_feed:
+            self.feed.read_changes()
         inbox = self.read_pages("/v1/inbox", "entries")
-        fields = {"is_feed_current": not self.feed.read_changes()}
+        fields = {"is_feed_current": has_feed and not self.feed.read_changes()}
         outbox = self.read_pages("/v1/messages", "messages")
-        if self.read_json("/v1/status")["notes_locked"]:
+        if self.read_json("/v1/status").get("notes_locked"):
             raise ConnectionError("the handset locked its notes during the poll")
         return inbox, outbox, fields
 
@@ -99,7 +101,7 @@ class Client:
                 status = self.read_json("/v1/status")
                 inbox, outbox, poll_fields = (
                     self.read_locked_notes(status["epoch"])
-                    if status["notes_locked"]
+                    if status.get("notes_locked")
                     else self.read_unlocked_notes()
                 )
                 files = self.read_json("/v1/files?limit=1000")["files"]

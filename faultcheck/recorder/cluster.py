@@ -15,8 +15,10 @@ from .probes import AttachmentProber
 
 
 class Cluster:
-    def __init__(self, launcher, output_directory, first_port):
+    def __init__(self, launcher, old_launcher, output_directory, first_port):
+        """The programme and its first nodes start with `old_launcher`."""
         self.launcher = launcher
+        self.old_launcher = old_launcher
         self.directory = output_directory
         ports = topology.allocate_ports(first_port)
         self.network = Network(ports)
@@ -36,8 +38,8 @@ class Cluster:
             "JAVA_OPTS": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
         }
 
-    def run_command(self, *arguments):
-        command = [self.launcher, *arguments]
+    def run_command(self, *arguments, launcher=None):
+        command = [launcher or self.launcher, *arguments]
         return subprocess.check_output(command, cwd=self.directory, env=self.create_environment())
 
     def create_program(self):
@@ -54,10 +56,16 @@ class Cluster:
         }
         lines = ["device_id,village,facility,publisher", *map(",".join, rows.values())]
         (self.directory / "register.csv").write_text("\n".join(lines))
-        self.run_command("program", "init", "program", "--csv", "register.csv")
+        self.run_command(
+            "program", "init", "program", "--csv", "register.csv", launcher=self.old_launcher
+        )
         for name in rows:
+            self.nodes[name].launcher = self.old_launcher
             self.install_directory(name, name)
         self.start_nodes(rows)
+
+    def list_old_nodes(self):
+        return [name for name, node in self.nodes.items() if node.launcher != self.launcher]
 
     def install_directory(self, name, directory_name):
         source = self.directory / "program" / "devices" / directory_name

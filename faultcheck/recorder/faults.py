@@ -83,6 +83,14 @@ class FaultInjector:
             time.sleep(duration_s)
             self.cluster.start_nodes(running_names)
 
+    def upgrade_node(self, name):
+        with self.record_fault("upgrade", [name]), self.cluster.clients[name].poll_lock:
+            self.nodes[name].kill_process()
+            self.nodes[name].launcher = self.cluster.launcher
+            self.cluster.start_node(name)
+            if name in self.cluster.forwarders:
+                self.cluster.forwarders[name].kill_process()
+
     def fill_disk(self, name, duration_s, is_rebooted):
         filler_path = self.nodes[name].disk / "filler"
         with self.record_fault("full_disk", [name]):
@@ -143,6 +151,9 @@ class FaultInjector:
                 shutil.copytree(backup / "counter", node.counter_directory)
 
     def change_roster(self, kind, name, command):
+        if kind in ("revoke", "retire", "replace"):
+            # The rules for these differ between the releases.
+            wait_until(lambda: not self.cluster.list_old_nodes(), "each node is upgraded")
         with self.roster_lock:
             start, start_ms = self.log.get_time(), time.time() * 1000
             self.cluster.run_command("program", *command.split())

@@ -68,8 +68,8 @@ class Forwarder:
         """Restarts the command until `stop_process`, and records each exit with its last line."""
         node, log = self.node, self.cluster.log
         wait_until(lambda: node.name in self.cluster.started_names, f"{node.name} is enrolled")
-        command = [
-            *(node.launcher, "inbox", f"--data-directory={node.data_directory}", "--follow"),
+        arguments = [
+            *("inbox", f"--data-directory={node.data_directory}", "--follow"),
             f"--cursor={node.home / 'webhook.cursor'}",
             f"--webhook=http://{HOST}:{self.cluster.webhook.server_port}/{node.name}",
         ]
@@ -81,7 +81,10 @@ class Forwarder:
                 if self.is_stopped.is_set():
                     return
                 self.process = subprocess.Popen(
-                    command, env=environment, stdout=subprocess.DEVNULL, stderr=output
+                    [node.launcher, *arguments],
+                    env=environment,
+                    stdout=subprocess.DEVNULL,
+                    stderr=output,
                 )
             fields = {"node": node.name, "start": start, "status": self.process.wait()}
             log.append_event("exit", **fields, detail=log_file.read_text().splitlines()[-1:])

@@ -77,4 +77,6 @@ def create_schedule(injector, random):
             restore_times.setdefault(name, []).append(time_s)
     for name, times_s in restore_times.items():
         add_fault(injector.save_backup, name, latest_s=min(times_s) - 10)
+    for name in injector.cluster.list_old_nodes():
+        add_fault(injector.upgrade_node, name, earliest_s=15, latest_s=50)
     return schedule

@@ -45,7 +45,7 @@ class Workload:
             self.cancel_note: 0.1,
             self.repeat_note: 0.1,
             self.retract_note: 0.4 if self.name == REVOKED_WORKER else 0.02,
-            self.accept_note: 0.25,
+            self.decide_note: 0.25,
             self.decide_dispute: 0.4,
             self.delete_sent_note: 0.05,
             self.delete_entry: 0.15,
@@ -83,11 +83,12 @@ class Workload:
             "ttl_s": random.choice(SHORT_TTLS_S) if random.random() < 0.3 else LONG_TTL_S,
         }
         reply_probability = 0.05 if self.name in WORKERS else 0.4
+        correction_probability = 0.2 if self.name == REVOKED_WORKER else 0.06
         entry = self.choose_item("inbox", kind="message")
         if entry and random.random() < reply_probability:
             request["destination"] = entry.get("reply_to", entry["sender"])
             request["in_reply_to"] = entry["message_id"]
-        elif random.random() < (0.2 if self.name == REVOKED_WORKER else 0.06):
+        elif random.random() < correction_probability and not self.client.cluster.list_old_nodes():
             note = self.choose_item("outbox", deleted=False)
             if note and "retracts" not in note and note["state"] != "cancelled":
                 request |= {"destination": note["destination"], "corrects": note["message_id"]}
@@ -145,10 +146,12 @@ class Workload:
         if entry := self.choose_item("inbox", kind="message"):
             self.call_entry("mark", "PATCH", entry, {"read": True})
 
-    def accept_note(self):
+    def decide_note(self):
         entry = self.choose_item("inbox", kind="quarantined")
         if entry and "accepted_as" not in entry and "retracts" not in entry:
-            self.call_entry("accept", "POST", entry, suffix="/accept")
+            is_rejected = entry["sender_status"] == "revoked" and self.random.random() < 0.25
+            action = "reject" if is_rejected else "accept"
+            self.call_entry(action, "POST", entry, suffix=f"/{action}")
 
     def decide_dispute(self):
         entries = [entry for entry in self.client.views["inbox"].values() if "disputed_by" in entry]

@@ -58,3 +58,11 @@ def revoke_without_feed(sample, values):
     sample.add_poll("b", feed={"1": sample.views["b"]["inbox"]["1/1"]})
     sample.show_note("b", "1", kind, index=1, sender_status="revoked")
     sample.add_poll("b", is_feed_current=True)
+
+
+@check_rule(agreement.find_wrong_corrections, {"disputed_correction": "2"}, {})
+def quarantine_correction(sample, fields):
+    sample.send_note("1")
+    sample.send_note("2", corrects="1")
+    sample.show_note("b", "1", **fields)
+    sample.show_note("b", "2", "quarantined")

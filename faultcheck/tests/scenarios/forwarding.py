@@ -51,7 +51,6 @@ def post_two_notes(sample, posts):
     {},
     {"attachments": [PHOTO | {"state": "complete"}]},
     {"corrects": "0"},
-    {"rejected_retraction": "2"},
     {"forwarded": False},
     {"set_aside": {}},
 )
@@ -75,9 +74,19 @@ def exit_during_fault(sample, kind):
     sample.add_event("fault", kind=kind, nodes=["b"], start=start)
 
 
-@check_rule(forwarding.find_outdated_rejections, "rejected_retraction", "retracted_by")
-def post_rejection(sample, field):
+@check_rule(
+    forwarding.find_outdated_decisions,
+    ("rejected_retraction", [False]),
+    ("rejected_retraction", []),
+    ("rejected_retraction", [False, True]),
+)
+@check_rule(
+    forwarding.find_outdated_decisions, ("retracted_by", [False, True]), ("retracted_by", [False])
+)
+def post_decisions(sample, values):
+    field, decisions = values
     sample.send_note("1")
-    sample.post_note("b", "1")
-    sample.post_note("b", "1", kind="retraction_rejection")
+    for number, is_accepted in enumerate(decisions):
+        fields = {"retraction_id": "2", "number": number, "accepted": is_accepted}
+        sample.post_note("b", "1", kind="retraction_decision", **fields)
     sample.show_note("b", "1", **{field: "2"})

@@ -132,6 +132,7 @@ def dispute_retraction(sample, kind):
 
 @check_rule(revocation.find_lost_decisions, ("accept", "message"), ("accept", "quarantined"))
 @check_rule(revocation.find_lost_decisions, ("mark", "message"), ("mark", "quarantined"))
+@check_rule(revocation.find_lost_decisions, ("accept", "message"), ("reject", "message"))
 def handle_note(sample, values):
     operation, kind = values
     sample.send_note("1")

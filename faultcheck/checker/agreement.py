@@ -95,6 +95,8 @@ def find_needless_feed_restarts(record):
             if poll["feed_restart_count"] > previous["feed_restart_count"]:
                 # A poll reads the feed before the incarnation, so a fence can lie between the two.
                 has_fence = earlier["incarnation"] != poll["incarnation"]
+                # Each step of a fenced device's recovery of the roster restarts the feed too.
+                has_fence |= not (earlier["roster_current"] and previous["roster_current"])
                 # A locked handset does not serve the feed.
                 start = 0 if previous.get("is_locked") else previous["start"]
                 if not has_fence and not record.list_losses(node, start, poll["end"]):

@@ -99,7 +99,7 @@ def may_be_decided(record, call):
 
 
 def has_coded_cause(record, call):
-    node, time, request = call["node"], call["end"], call["request"]
+    node, time, request = call["node"], call["end"], call.get("request")
     match call["answer"].get("code"):
         case "sender_revoked":
             return record.is_withdrawn(node, time)

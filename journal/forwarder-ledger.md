@@ -90,7 +90,7 @@ Without the order of a sender's notes, 7 of the 9 fail; without the kept fields,
 - One accepted repeat proves that the server works: an outage that ended between a failure and that repeat set a good note aside.
 - A note whose position has gone may be posted from memory: seed 46 restored a store in which it was quarantined at another index.
 - One notice for a rejected retraction: a person can accept it after all, and its own post is then settled. Each decision now has a
-  number, which is part of its key.
+  number, which is part of its key. A restore can lower the device's number, so the ledger's highest one counts too.
 - The order of the inbox for all work: a `repeat` notice then preceded the note that it names. Notes now go before notices and late files.
 - A form whose retraction has disappeared is valid: a restore may have erased that retraction. Only a rejection ends one, so the
   ledger keeps that it saw the retraction, and such a form is set aside.

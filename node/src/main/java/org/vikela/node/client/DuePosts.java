@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.vikela.node.client.Ledger.Row;
 import org.vikela.node.client.Ledger.Status;
 import org.vikela.runtime.http.Json;
@@ -78,9 +79,8 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       LINKS.stream()
           .filter(link -> accepted && entry.has(link.field))
           .forEach(link -> posts.add(Post.ofLink(entry, link.kind, link.field)));
-      // The first acceptance needs no notice, since the retraction's own post states it.
-      if (accepted && entry.path("retraction_decision").asLong() > 1) {
-        posts.add(Post.ofDecision(entry));
+      if (accepted && entry.has("retraction_decision")) {
+        posts.addAll(listDecisionPosts(entry, ledger));
       }
       if ((accepted || row.possiblySaved()) && withdrawnForms.contains(row.form())) {
         posts.add(Post.ofFormWithdrawal(entry));
@@ -99,6 +99,22 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     return awaitsFiles
         || !marks.isEmpty()
         || posts.stream().anyMatch(post -> post.type() != Post.Type.NOTICE);
+  }
+
+  /**
+   * Returns a post for each decision number from 2, so that the ledger has no hole among them; the
+   * retraction's own post stands for 1. A restore can lower the entry's number, so the last post is
+   * the first with its verdict that no attempted one outranks.
+   */
+  private static List<Post> listDecisionPosts(JsonNode entry, Function<Post, Row> ledger) {
+    long entryNumber = entry.path("retraction_decision").asLong();
+    long lastNumber = entryNumber;
+    while (ledger.apply(Post.ofDecision(entry, lastNumber + 1)).status() != Status.UNSENT) {
+      lastNumber++;
+    }
+    return LongStream.rangeClosed(2, lastNumber + (lastNumber - entryNumber) % 2)
+        .mapToObj(number -> Post.ofDecision(entry, number))
+        .toList();
   }
 
   /** OpenRosa cannot mark a submission as retracted, and needs only the latest version of one. */

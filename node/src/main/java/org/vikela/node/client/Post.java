@@ -73,16 +73,16 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
     return create(Type.NOTICE, entry, createNotice(entry, kind).put(field, messageId), messageId);
   }
 
-  /** Returns the notice of the last decision about a retraction of {@code entry}. */
-  static Post ofDecision(JsonNode entry) {
-    boolean accepted = entry.has("retracted_by");
-    String retractionId = entry.path(accepted ? "retracted_by" : "rejected_retraction").asText();
-    JsonNode number = entry.path("retraction_decision");
+  /** Returns the notice of a decision about the retraction of {@code entry}. An odd one accepts. */
+  static Post ofDecision(JsonNode entry, long number) {
+    String id =
+        entry.path(entry.has("retracted_by") ? "retracted_by" : "rejected_retraction").asText();
     ObjectNode header =
         createNotice(entry, "retraction_decision")
-            .put("retraction_id", retractionId)
-            .put("accepted", accepted);
-    return create(Type.NOTICE, entry, header.set("number", number), retractionId, number.asText());
+            .put("retraction_id", id)
+            .put("accepted", number % 2 == 1)
+            .put("number", number);
+    return create(Type.NOTICE, entry, header, id, Long.toString(number));
   }
 
   static Post ofFormWithdrawal(JsonNode entry) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,11 @@ import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.http.Json;
+import org.vikela.runtime.store.DurableFiles;
 
 class WebhookTest {
   @RegisterExtension final TestProgram program = new TestProgram();
@@ -191,8 +194,10 @@ class WebhookTest {
         .isEqualTo(messageId);
   }
 
-  @Test
-  void retractionThatIsRejectedAndThenAcceptedGetsAPostForEachDecision() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retractionThatIsRejectedAndThenAcceptedGetsAPostForEachDecision(boolean restored)
+      throws Exception {
     TestNode clinic = program.startNode("clinic");
     TestNode amina = program.startNode("amina", clinic);
     String messageId = amina.sendNote("clinic", "Start insulin");
@@ -201,10 +206,23 @@ class WebhookTest {
     forwardInbox(clinic, "cursor");
     program.changeRoster(authority -> authority.revoke("amina"), clinic);
 
-    for (String decision : List.of("reject", "accept")) {
-      clinic.client().postAction("/v1/inbox/1/" + decision + "-retraction");
-      forwardInbox(clinic, "cursor");
+    Path store = program.getDataDirectory("clinic").getStoreDirectory();
+    Path backup = program.getDirectory().resolve("backup");
+    program.stopNodes();
+    TestFiles.copyDirectory(store, backup);
+    clinic = program.startNode("clinic");
+    clinic.client().postAction("/v1/inbox/1/reject-retraction");
+    forwardInbox(clinic, "cursor");
+    if (restored) {
+      clinic.stopNode();
+      DurableFiles.deleteRecursively(store);
+      Files.move(backup, store);
+      clinic = program.startNode("clinic");
     }
+
+    clinic.client().postAction("/v1/inbox/1/accept-retraction");
+    forwardInbox(clinic, "cursor");
+    forwardInbox(clinic, "cursor");
 
     assertThat(server.calls)
         .map(call -> Json.MAPPER.readTree(call.body()))

@@ -8,19 +8,27 @@ import { showConfirmation } from '../ui/toast.js';
 import { searchInbox } from './search.js';
 
 const BULK_ACTIONS = {
-  acceptNotes: { path: 'inbox/accept-notes', matches: (entry) => entry.kind === 'quarantined' && !entry.retracts },
-  rejectRetractions: { path: 'inbox/reject-retractions', matches: (entry) => entry.disputed_by },
+  acceptNotes: {
+    path: 'inbox/accept-notes',
+    matches: (entry) => entry.kind === 'quarantined' && !entry.retracts,
+    keys: { action: 'acceptNotes.action', question: 'acceptNotes.question', explanation: 'acceptNotes.explanation' },
+  },
+  rejectRetractions: {
+    path: 'inbox/reject-retractions',
+    matches: (entry) => entry.disputed_by,
+    keys: { action: 'rejectRetractions.action', question: 'rejectRetractions.question', explanation: 'rejectRetractions.explanation' },
+  },
 };
 
 /** Creates the button that applies `actionName` to each undecided note of the sender of `entry`. */
 export function createBulkButton(entry, actionName) {
-  const { path, matches } = BULK_ACTIONS[actionName];
+  const { path, matches, keys } = BULK_ACTIONS[actionName];
   const name = entry.sender_name;
-  return createActionButton(`button.plain.bulk.${actionName}`, translate(`${actionName}.action`, { name }), async () => {
+  return createActionButton(`button.plain.bulk.${actionName}`, translate(keys.action, { name }), async () => {
     const entries = (await searchInbox({ undecided: true, sender: entry.sender }, Infinity)).entries.filter(matches);
     const count = entries.length;
-    if (count > 0 && await askConfirmation(translate(`${actionName}.question`, { count }),
-      translate(`${actionName}.explanation`, { name }), translate('decision.confirm'), 'primary')) {
+    if (count > 0 && await askConfirmation(translate(keys.question, { count }),
+      translate(keys.explanation, { name }), translate('decision.confirm'), 'primary')) {
       // A note that arrives while the dialog is open stays undecided.
       await callApi(path, { method: 'POST', body: { sender: entry.sender, last_index: entries[0].index } });
       showConfirmation(translate('decision.saved'));

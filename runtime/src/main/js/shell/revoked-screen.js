@@ -17,7 +17,7 @@ export function createRevokedScreen() {
   async function refresh() {
     // A revoked phone opens no session, so the count does not change.
     count ??= (await Promise.all(UNCONFIRMED_STATES.map((state) => callApi(`messages?state=${state}`))))
-      .flatMap(({ messages }) => messages).filter((note) => !note.resent_as && !note.corrected_by).length;
+      .reduce((notes, { messages }) => notes.concat(messages), []).filter((note) => !note.resent_as && !note.corrected_by).length;
     showText(failedCount, count > 0 && translate('revoked.failedCount', { count }));
   }
 

@@ -14,7 +14,7 @@ class CoreBoundaryTest {
           "Device|DeviceStatus|Services|StoreEncryption|StoreMigrations|StoreRedundancy",
           "(app|fleet|platform|identity|wire|message.api|file.model).\\w+",
           "message.(Messages|MessageInspector|ReceivedNotes)",
-          "message.(Conversations|NoteAttachments)",
+          "message.(Conversations|NoteAttachments|NoteLock|SentCorrections)",
           "file.(Alerts|FileLibrary|FileInspector|SeenTitles|TitleExporter|TitleImporter)",
           "message.(Handovers|NoteExporter|NoteImporter|NoteRecalls)",
           "routing.(Routing|Trips)",

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxChanges;
@@ -127,6 +128,12 @@ final class InboxHistory extends FacilityFixture {
       case 0 -> device.setWallMillis(device.getWallMillis() + offsetMicros / Micros.MILLISECOND);
       case 1 -> authority.setWallOffset(offsetMicros);
       case 2 -> {
+        // A crash may forget a receipt, which changes what is delivered and not how it is judged.
+        device.call(
+            services -> {
+              Internals.getKernel(services).getTransaction().requireCommit();
+              return services;
+            });
         device.crash();
         network.runFor(pauseMicros);
         device.boot();

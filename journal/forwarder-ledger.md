@@ -72,8 +72,8 @@ A wipe, a restore or a form's withdrawal makes the forwarder read the whole feed
 
 ## Size
 
-The aim was 900 lines, and it was missed: the classes that replace the 2,312 have 1,989. Of those, 428 are the plain reader of
-`vikela inbox --cursor`, and 194 convert the cursors of three releases. The forwarder itself has 1,367. What the review's estimate
+The aim was 900 lines, and it was missed: the classes that replace the 2,312 have 2,005. Of those, 428 are the plain reader of
+`vikela inbox --cursor`, and 194 convert the cursors of three releases. The forwarder itself has 1,383. What the review's estimate
 lacked is the schedule of several senders with one backoff, the ledger's file, and the verdict on a failing post.
 
 ## Tests

@@ -16,23 +16,13 @@ import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.node.testing.MalariaForm;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.store.SqliteStore;
 
 /** A nurse who only ever meets her colleague at the clinic sees what that colleague knows. */
 class ColleagueScreenTest {
-  private static final String INSTANCE =
-      "<data id='referral' version='%d'><result>1</result><meta>%s</meta></data>";
-  private static final String FORM =
-      """
-      <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
-        <h:head><h:title>Referral</h:title><model><instance>%s</instance></model></h:head>
-        <h:body><select1 ref="/data/result"><label>Malaria test</label>
-          <item><label>%s</label><value>1</value></item>
-        </select1></h:body>
-      </h:html>""";
-
   @RegisterExtension final TestProgram program = new TestProgram();
   @RegisterExtension final Browser browser = new Browser();
   private TestNode clinic;
@@ -135,12 +125,11 @@ class ColleagueScreenTest {
   }
 
   private void publishForm(int version, String label) throws Exception {
-    String instance = INSTANCE.formatted(version, "<instanceID/>");
-    clinic.publishFile("referral.xml", FORM.formatted(instance, label).getBytes(UTF_8));
+    clinic.publishFile("referral.xml", MalariaForm.createForm(version, label));
   }
 
   private String sendForm(String meta) throws IOException {
-    byte[] body = INSTANCE.formatted(1, meta).getBytes(UTF_8);
+    byte[] body = MalariaForm.createSubmission(meta);
     return amina.sendNote(
         new NoteRequest("ward", body, Priority.URGENT, Micros.DAY, "text/xml", null));
   }

@@ -1,6 +1,5 @@
 package org.vikela.node.odk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,22 +9,12 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.node.testing.MalariaForm;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
 /** Reads a submission of version 1 after version 2 has given its value another label. */
 class ReplacedFormTest {
-  private static final String INSTANCE =
-      "<data id='referral' version='%d'><result>1</result><meta><instanceID/></meta></data>";
-  private static final String FORM =
-      """
-      <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml">
-        <h:head><h:title>Referral</h:title><model><instance>%s</instance></model></h:head>
-        <h:body><select1 ref="/data/result"><label>Malaria test</label>
-          <item><label>%s</label><value>1</value></item>
-        </select1></h:body>
-      </h:html>""";
-
   @RegisterExtension final TestProgram program = new TestProgram();
   private TestNode clinic;
 
@@ -33,7 +22,7 @@ class ReplacedFormTest {
   void deliverSubmission() throws Exception {
     clinic = program.startNode("clinic");
     publishForm(1, "Positive");
-    byte[] body = INSTANCE.formatted(1).getBytes(UTF_8);
+    byte[] body = MalariaForm.createSubmission("<instanceID/>");
     program
         .startNode("amina", clinic)
         .sendNote(new NoteRequest("clinic", body, Priority.URGENT, Micros.DAY, "text/xml", null));
@@ -64,7 +53,7 @@ class ReplacedFormTest {
     String oldId = clinic.client().getJson("/v1/files").at("/files/0/sha256").asText();
     TestNode office = program.startPublisher("office", clinic);
     office.waitForValue("/v1/files/" + oldId, "/publisher", "clinic");
-    byte[] form = FORM.formatted(INSTANCE.formatted(2), "Negative").getBytes(UTF_8);
+    byte[] form = MalariaForm.createForm(2, "Negative");
 
     office.callApi("POST", "/v1/files?name=referral.xml&replaces=" + oldId, form);
     clinic.waitForState("/v1/files/" + oldId, "replaced");
@@ -73,8 +62,7 @@ class ReplacedFormTest {
   }
 
   private void publishForm(int version, String label) throws Exception {
-    clinic.publishFile(
-        "referral.xml", FORM.formatted(INSTANCE.formatted(version), label).getBytes(UTF_8));
+    clinic.publishFile("referral.xml", MalariaForm.createForm(version, label));
   }
 
   private String readAnswer() throws IOException {

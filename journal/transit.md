@@ -60,3 +60,22 @@ Three days are too short to score a note, so those counts are from `note_results
 A note with no spare token still needs a chain of devices that are linked within a minute; no traveller can
 carry it. Paths expire after three minutes without sessions, so in a quiet network an attempt can wait for the
 hourly ones.
+
+## Copies that outlive their receipt
+
+An attempt had the first 128 KiB of the copies, and relied on their receipts to remove them. A facility's fragments stay
+until two members have the whole attachment, so after a member's loss the same 16 fragments were sent for ever. A black-box run
+(seed 7102) found it at a carrier that a handover had pinned; 0.5.0 stalls at the same 131,072 bytes. The first suspects,
+the suspension and the order of offers, were wrong.
+
+| Change | Failing cases of 101 in `ReroutingLivenessTest` |
+| --- | --- |
+| None | 15 |
+| An attempt adds the 128 KiB that were sent least recently. The backoff starts once all were sent, and again for each new disk at the path's end. | 7 |
+| A suspended copy is sent once toward a member other than its holder | 0 |
+
+| Rejected, not built | Objection |
+| --- | --- |
+| Skip the copies whose receipt returns | The first carrier returns a receipt that it knows, so it proves nothing of the member |
+| Rotate all copies | A lost urgent note would wait for a pass over up to 256 MiB |
+| Repeat suspended copies with the backoff | Members on different shifts would cost 47 attempts a day, although both have the note |

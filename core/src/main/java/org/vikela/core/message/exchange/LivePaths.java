@@ -87,11 +87,22 @@ final class LivePaths {
    * #NO_PATH}.
    */
   int findNextHop(int destination) {
+    Path path = findLivePath(destination);
+    return path == null ? NO_PATH : path.nextHop();
+  }
+
+  /** Returns the device at the end of the path that {@link #findNextHop} starts. */
+  int findRecipient(int destination) {
+    Path path = findLivePath(destination);
+    return path == null ? NO_PATH : path.deviceIndex();
+  }
+
+  private @Nullable Path findLivePath(int destination) {
     Path path =
         membership.findFacility(destination) == null
             ? paths.get(destination)
             : findMemberPath(destination);
-    return path != null && isLive(path) ? path.nextHop() : NO_PATH;
+    return path != null && isLive(path) ? path : null;
   }
 
   /** Records that a session with {@code peerIndex} works at this instant. */

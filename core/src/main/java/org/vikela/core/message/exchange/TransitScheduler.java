@@ -1,14 +1,18 @@
 package org.vikela.core.message.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
@@ -16,14 +20,20 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 
 /**
  * Decides when own or pinned notes and fragments with no spare token enter the {@link
  * TransitBuffer}: when the oldest note for a destination stays unconfirmed although a live path
- * leads there through a carrier. Attempts back off exponentially until that note has an outcome.
- * Soft state.
+ * leads there through a carrier. Soft state.
+ *
+ * <p>An attempt has the first undelivered copies, and then those that were sent least recently. So
+ * no copy blocks another, although a delivered fragment stays until two members have its whole
+ * attachment. Once every copy has been sent, attempts back off exponentially, until the oldest note
+ * has an outcome or the path leads to another disk.
  */
 final class TransitScheduler {
   /** A token and its receipt usually cross a live path within this time. */
@@ -34,14 +44,15 @@ final class TransitScheduler {
 
   private static final double BACKOFF_FACTOR = 1.25;
 
-  /** An attempt ends with the note that reaches this size. */
-  private static final int ATTEMPT_BYTES = 128 << 10;
+  /** Each of an attempt's two parts ends with the note that reaches this size. */
+  private static final int PART_BYTES = 128 << 10;
 
   private final DeviceClock clock;
   private final Timers timers;
   private final Membership membership;
   private final CopyBuffer copies;
   private final Receipts receipts;
+  private final Incarnations incarnations;
   private final ReroutingPolicy rerouting;
   private final TransitBuffer transit;
   private final LivePaths paths;
@@ -64,6 +75,7 @@ final class TransitScheduler {
     this.membership = membership;
     copies = relay.buffer();
     receipts = relay.receipts();
+    incarnations = relay.incarnations();
     rerouting = new ReroutingPolicy(clock, relay);
     this.transit = transit;
     this.paths = paths;
@@ -110,6 +122,13 @@ final class TransitScheduler {
     private final int destination;
     private final Timers.Timer timer = timers.createTimer(this::onTimeout);
     private final Set<Copy> pinnedCopies = new LinkedHashSet<>();
+
+    /** The disks that the path has led to. */
+    private final Set<Holder> recipients = new HashSet<>();
+
+    /** When each copy was last sent, if that was after the latest addition to the recipients. */
+    private final Map<Copy, Long> sentMicrosByCopy = new HashMap<>();
+
     private long oldestMessageId;
     private long intervalMicros = MIN_INTERVAL_MICROS;
     private long nextAttemptMicros = Long.MIN_VALUE;
@@ -136,7 +155,10 @@ final class TransitScheduler {
       nextAttemptMicros = nowMicros + intervalMicros;
       timer.scheduleAt(deadlineMicros);
       boolean bodyAdded = false;
-      for (Copy copy : selectCopies()) {
+      Set<Copy> candidates =
+          streamCandidates().collect(Collectors.toCollection(LinkedHashSet::new));
+      sentMicrosByCopy.keySet().removeIf(copy -> copy.getTokenCount() == 0);
+      for (Copy copy : selectCopies(candidates)) {
         TransitBuffer.Body body =
             new TransitBuffer.Body(
                 new StagedBody(
@@ -150,15 +172,20 @@ final class TransitScheduler {
           break;
         }
         bodyAdded = true;
+        sentMicrosByCopy.put(copy, nowMicros);
       }
       // An attempt that found the buffer full keeps its interval, and so goes first next time.
-      if (bodyAdded) {
+      if (bodyAdded && !sentMicrosByCopy.keySet().containsAll(candidates)) {
+        intervalMicros = MIN_INTERVAL_MICROS;
+        nextAttemptMicros = deadlineMicros;
+      } else if (bodyAdded) {
         intervalMicros = Math.min(MAX_INTERVAL_MICROS, (long) (intervalMicros * BACKOFF_FACTOR));
       }
     }
 
     private boolean isUrgent() {
-      return streamPendingCopies().anyMatch(copy -> copy.isUrgent() && !copy.isFragment());
+      return streamPendingCopies()
+          .anyMatch(copy -> copy.isUrgent() && !copy.isFragment() && !rerouting.isSuspended(copy));
     }
 
     /** With no copy to send, the timer stays off until the next offer along a live path. */
@@ -169,19 +196,22 @@ final class TransitScheduler {
       }
       if (clock.getMonotonicMicros() < nextAttemptMicros) {
         timer.scheduleAt(nextAttemptMicros);
-      } else if (!selectCopies().isEmpty()) {
+      } else if (streamCandidates().findAny().isPresent()) {
         dueSchedules.add(this);
         pollRequester.accept(findNextHop(), isUrgent());
       }
     }
 
-    /** Ends the backoff, and returns true, if the oldest unconfirmed note has changed. */
+    /**
+     * Ends the backoff, and returns true, if the oldest note has changed or the recipient is new.
+     */
     private boolean resetAfterProgress() {
       Copy oldest = streamPendingCopies().findFirst().orElse(null);
+      boolean recipientAdded = recordRecipient();
       if (oldest == null) {
         timer.cancel();
         schedulesByDestination.remove(destination);
-      } else if (oldest.getMessageId() == oldestMessageId) {
+      } else if (oldest.getMessageId() == oldestMessageId && !recipientAdded) {
         return false;
       } else {
         oldestMessageId = oldest.getMessageId();
@@ -193,9 +223,22 @@ final class TransitScheduler {
       return true;
     }
 
+    /** Returns whether the path leads to a new disk, to which no copy counts as sent. */
+    private boolean recordRecipient() {
+      int deviceIndex = paths.findRecipient(destination);
+      Member member = deviceIndex == LivePaths.NO_PATH ? null : membership.findMember(deviceIndex);
+      boolean added =
+          member != null
+              && recipients.add(new Holder(deviceIndex, incarnations.getIncarnation(member)));
+      if (added) {
+        sentMicrosByCopy.clear();
+      }
+      return added;
+    }
+
     /**
      * Returns the pending notes, then the pinned copies and fragments that have no receipt, then
-     * the delivered copies that are routed again.
+     * the delivered copies.
      */
     private Stream<Copy> streamPendingCopies() {
       return Stream.concat(
@@ -203,7 +246,7 @@ final class TransitScheduler {
                   getPendingNotes().stream(),
                   streamPinnedAndFragments().filter(copy -> !receipts.isDelivered(copy))),
               Stream.concat(copies.getOwnCopies(destination).stream(), streamPinnedAndFragments())
-                  .filter(copy -> receipts.isDelivered(copy) && !rerouting.isSuspended(copy)))
+                  .filter(receipts::isDelivered))
           .filter(copy -> copy.getTokenCount() > 0 && !receipts.hasExpired(copy))
           .distinct();
     }
@@ -223,22 +266,48 @@ final class TransitScheduler {
       return ownCopies.subList(start, ownCopies.size());
     }
 
-    /** Returns the first live copies with no spare token, or none without a path via a carrier. */
-    private List<Copy> selectCopies() {
-      List<Copy> selected = new ArrayList<>();
+    /**
+     * Returns the live copies with no spare token, or none without a path via a carrier. A
+     * suspended one is sent once, and only toward another member than its holder, who may have
+     * failed silently.
+     */
+    private Stream<Copy> streamCandidates() {
       if (findNextHop() == LivePaths.NO_PATH
           || membership.isRecipient(findNextHop(), destination)) {
-        return selected;
+        return Stream.empty();
       }
-      Iterator<Copy> ownCopies = streamPendingCopies().iterator();
-      for (int remainingBytes = ATTEMPT_BYTES; remainingBytes > 0 && ownCopies.hasNext(); ) {
-        Copy copy = ownCopies.next();
-        if (copy.getTokenCount() == 1) {
-          selected.add(copy);
-          remainingBytes -= TransitBuffer.computeReservationBytes(copy.getSizeBytes());
-        }
-      }
+      int recipient = paths.findRecipient(destination);
+      return streamPendingCopies()
+          .filter(copy -> copy.getTokenCount() == 1)
+          .filter(
+              copy ->
+                  !rerouting.isSuspended(copy)
+                      || (!sentMicrosByCopy.containsKey(copy)
+                          && receipts.namesOtherHolder(copy, recipient)));
+    }
+
+    private Set<Copy> selectCopies(Set<Copy> candidates) {
+      Set<Copy> selected = new LinkedHashSet<>();
+      selected.addAll(takePart(candidates.stream().filter(copy -> !receipts.isDelivered(copy))));
+      selected.addAll(
+          takePart(
+              candidates.stream()
+                  .filter(copy -> !selected.contains(copy))
+                  .sorted(
+                      Comparator.comparingLong(
+                          copy -> sentMicrosByCopy.getOrDefault(copy, Long.MIN_VALUE)))));
       return selected;
     }
+  }
+
+  private static List<Copy> takePart(Stream<Copy> candidates) {
+    List<Copy> part = new ArrayList<>();
+    Iterator<Copy> remaining = candidates.iterator();
+    for (int remainingBytes = PART_BYTES; remainingBytes > 0 && remaining.hasNext(); ) {
+      Copy copy = remaining.next();
+      part.add(copy);
+      remainingBytes -= TransitBuffer.computeReservationBytes(copy.getSizeBytes());
+    }
+    return part;
   }
 }

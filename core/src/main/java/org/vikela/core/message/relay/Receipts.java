@@ -147,8 +147,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
    */
   public boolean mayBeLost(Copy copy) {
     int facility = copy.getDestination();
-    Rumor receipt = findReceipt(copy.getHash());
-    Holder holder = receipt == null ? null : receipt.getHolder();
+    Holder holder = findHolder(copy);
     if (incarnations.mayHaveFencedMemberSince(facility, copy.getCreatedMicros())) {
       return true;
     } else if (holder != null) {
@@ -156,6 +155,17 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     }
     return buffer.findCopy(copy.getMessageId()) != null
         && outbox.getFacilities().isSealedForEarlierKey(facility, () -> buffer.readHeader(copy));
+  }
+
+  /** Returns whether the receipt of {@code copy} names a device other than {@code deviceIndex}. */
+  public boolean namesOtherHolder(Copy copy, int deviceIndex) {
+    Holder holder = findHolder(copy);
+    return holder != null && holder.deviceIndex() != deviceIndex;
+  }
+
+  private @Nullable Holder findHolder(Copy copy) {
+    Rumor receipt = findReceipt(copy.getHash());
+    return receipt == null ? null : receipt.getHolder();
   }
 
   /**

@@ -144,6 +144,11 @@ public final class Kernel {
     return CommitHeader.load(store).commitNumber();
   }
 
+  /** Returns whether {@code batch} writes the commit header, as every step's commit does. */
+  public static boolean hasCommitHeader(WriteBatch batch) {
+    return batch.writes().stream().anyMatch(write -> write.table().equals(CommitHeader.TABLE));
+  }
+
   public DeviceSettings getSettings() {
     return settings;
   }

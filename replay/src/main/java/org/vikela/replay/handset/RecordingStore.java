@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.Store;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
@@ -89,6 +90,12 @@ final class RecordingStore implements Store {
       throw new StoreFullException("the disk is full");
     }
     List<CommitEvent> events = AuditMapper.mapEvents(batch.events());
+    if (!Kernel.hasCommitHeader(batch)) {
+      // A migration precedes the fence of a damaged store, which must be its first recorded commit.
+      commitWithHistory(batch.writes(), events);
+      bodies = new BodyCounter(storage);
+      return;
+    }
     bodies.addCountIfChanged(batch.writes(), events);
     commitWithHistory(batch.writes(), events);
     bodies.applyWrites(batch.writes());

@@ -76,6 +76,7 @@
         android:screenOrientation="nosensor"/>
     <activity android:name=".ui.OdkActivity" android:label="@string/odk_title"/>
     <activity android:name=".ui.OfflineWifiActivity" android:label="@string/offline_wifi_title"/>
+    <activity android:name=".ui.OutageActivity" android:label="@string/outage_title"/>
     <activity android:name=".ui.RecoveryActivity" android:label="@string/recovery_title"/>
     <activity android:name=".ui.SetupActivity" android:label="@string/setup_title"/>
     <activity android:name=".ui.StorageActivity" android:exported="true" android:label="@string/storage_title"/>
@@ -89,6 +90,11 @@
       <intent-filter>
         <action android:name="android.intent.action.BOOT_COMPLETED"/>
         <action android:name="android.intent.action.MY_PACKAGE_REPLACED"/>
+      </intent-filter>
+    </receiver>
+    <receiver android:name=".LockedBootReceiver" android:directBootAware="true" android:exported="false">
+      <intent-filter>
+        <action android:name="android.intent.action.LOCKED_BOOT_COMPLETED"/>
       </intent-filter>
     </receiver>
 

@@ -26,6 +26,7 @@ record AndroidHost(
     Handset.Ports ports,
     Sensors sensors,
     WakeTimer timer,
+    OutageMonitor outages,
     NoticeFeed notices,
     UpdateFinder updates,
     FieldTester fieldTester,
@@ -70,6 +71,7 @@ record AndroidHost(
 
   @Override
   public void finishStep(DeviceAccess device, boolean committed) {
+    outages.recordHeartbeat(sensors.getBootId());
     fieldTester.sampleBattery();
     notices.publishNotices(device, committed, Sensors.getBootMicros());
     updates.scheduleCheck(device, Sensors.getBootMicros());

@@ -107,12 +107,14 @@ public final class Handset implements AutoCloseable {
             AndroidRadio.getProfile().budget(),
             () -> findRadio().ifPresent(AndroidRadio::refillBudget));
     Notifications notifications = new Notifications(context);
+    notifications.cancelNotification(Notifications.UNLOCK_ID);
     host =
         new AndroidHost(
             context,
             ports,
             sensors,
             timer,
+            new OutageMonitor(context, this::notifyListeners),
             new NoticeFeed(
                 getDataDirectory().path().resolve("notices"),
                 notifications.readGeneration(),
@@ -161,6 +163,10 @@ public final class Handset implements AutoCloseable {
   /** Returns the tester, which can start a test only while the device runs. */
   public FieldTester getFieldTester() {
     return host.fieldTester();
+  }
+
+  public OutageMonitor getOutageMonitor() {
+    return host.outages();
   }
 
   public ContactLog getContactLog() {
@@ -218,6 +224,7 @@ public final class Handset implements AutoCloseable {
     if (closed) {
       return;
     }
+    getOutageMonitor().recordHeartbeat(sensors.getBootId());
     findOfflineWifi().ifPresent(OfflineWifi::renewSuggestions);
     if (device != null) {
       device.requestStep();

@@ -14,6 +14,7 @@ public final class Languages {
   /** The codes of the translations. The empty code stands for the phone's language. */
   public static final List<String> CODES = List.of("", "en", "fr", "sw");
 
+  private static final String FILE_NAME = "languages";
   private static final String LANGUAGE_KEY = "language";
 
   private Languages() {}
@@ -46,7 +47,15 @@ public final class Languages {
     };
   }
 
+  /** Moves the choice that release 0.5.0 stored. The user must have unlocked the phone. */
+  static void migratePreferences(Context context) {
+    context.createDeviceProtectedStorageContext().moveSharedPreferencesFrom(context, FILE_NAME);
+  }
+
+  /** Uses device-protected storage, since a notification precedes the first unlock. */
   private static SharedPreferences getPreferences(Context context) {
-    return context.getSharedPreferences("languages", Context.MODE_PRIVATE);
+    return context
+        .createDeviceProtectedStorageContext()
+        .getSharedPreferences(FILE_NAME, Context.MODE_PRIVATE);
   }
 }

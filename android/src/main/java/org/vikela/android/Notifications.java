@@ -1,5 +1,6 @@
 package org.vikela.android;
 
+import android.app.Activity;
 import android.app.Notification;
 import android.app.NotificationChannel;
 import android.app.NotificationManager;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.vikela.android.ui.MainActivity;
+import org.vikela.android.ui.OutageActivity;
 import org.vikela.android.update.UpdateActivity;
 import org.vikela.runtime.notice.Notice;
 import org.vikela.runtime.update.UpdateFinder;
@@ -22,10 +24,13 @@ final class Notifications {
   static final int STATUS_ID = 1;
   static final int NOTICE_ID = 2;
   static final int UPDATE_ID = 3;
+  static final int OUTAGE_ID = 4;
+  static final int UNLOCK_ID = 5;
 
   private static final String STATUS_CHANNEL = "status";
   private static final String NOTICE_CHANNEL = "notes";
   private static final String UPDATE_CHANNEL = "updates";
+  private static final String OUTAGE_CHANNEL = "outages";
 
   /** Android drops an app's new notifications once it has 25, on some versions 50. */
   private static final int MAX_NOTICE_COUNT = 20;
@@ -53,7 +58,12 @@ final class Notifications {
             UPDATE_CHANNEL,
             context.getString(R.string.update_title),
             NotificationManager.IMPORTANCE_DEFAULT);
-    manager.createNotificationChannels(List.of(status, notices, updates));
+    NotificationChannel outages =
+        new NotificationChannel(
+            OUTAGE_CHANNEL,
+            context.getString(R.string.outage_title),
+            NotificationManager.IMPORTANCE_DEFAULT);
+    manager.createNotificationChannels(List.of(status, notices, updates, outages));
   }
 
   /** Returns whether the user lets notices through. */
@@ -138,6 +148,30 @@ final class Notifications {
         onChange.run();
       }
     };
+  }
+
+  void showOutage() {
+    showInterruption(OUTAGE_ID, R.string.outage_warning, OutageActivity.class);
+  }
+
+  void showUnlockRequest() {
+    showInterruption(UNLOCK_ID, R.string.outage_unlock, MainActivity.class);
+  }
+
+  void cancelNotification(int id) {
+    manager.cancel(id);
+  }
+
+  private void showInterruption(int id, int textId, Class<? extends Activity> screen) {
+    String text = context.getString(textId);
+    manager.notify(
+        id,
+        createBuilder(OUTAGE_CHANNEL, R.string.app_name, new Intent(context, screen))
+            .setSmallIcon(android.R.drawable.stat_notify_error)
+            .setContentText(text)
+            .setStyle(new Notification.BigTextStyle().bigText(text))
+            .setVisibility(Notification.VISIBILITY_PUBLIC)
+            .build());
   }
 
   private void showUpdate(String versionName) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.vikela.android.radio.OfflineWifi;
 import org.vikela.android.radio.RadioAccess;
 import org.vikela.android.ui.OfflineWifiActivity;
+import org.vikela.android.ui.OutageActivity;
 
 /** A permission or setting that the app needs, and that only the user can change. */
 public enum Requirement {
@@ -38,6 +39,7 @@ public enum Requirement {
       R.string.background_activity_title,
       R.string.background_activity_reason,
       R.string.background_activity_warning),
+  NO_OUTAGE(R.string.outage_title, R.string.outage_reason, R.string.outage_warning),
   NOTIFICATIONS(
       R.string.notifications_title, R.string.notifications_reason, R.string.notifications_warning);
 
@@ -80,6 +82,11 @@ public enum Requirement {
     };
   }
 
+  /** Returns whether the app only detects a violation, and cannot read the setting itself. */
+  public boolean isInferred() {
+    return this == OFFLINE_WIFI || this == NO_OUTAGE;
+  }
+
   public boolean isMet(Context context) {
     return switch (this) {
       case RADIO_PERMISSIONS, BACKGROUND_LOCATION ->
@@ -93,6 +100,7 @@ public enum Requirement {
               .getSystemService(PowerManager.class)
               .isIgnoringBatteryOptimizations(context.getPackageName());
       case BACKGROUND_ACTIVITY -> !isApplicable() || !isBackgroundRestricted(context);
+      case NO_OUTAGE -> !OutageMonitor.findUnacknowledgedOutage(context).isPresent();
       case NOTIFICATIONS ->
           Notifications.areEnabled(context.getSystemService(NotificationManager.class));
     };
@@ -135,6 +143,7 @@ public enum Requirement {
       case BLUETOOTH -> new Intent(Settings.ACTION_BLUETOOTH_SETTINGS);
       case WIFI -> new Intent(Settings.ACTION_WIFI_SETTINGS);
       case OFFLINE_WIFI -> new Intent(context, OfflineWifiActivity.class);
+      case NO_OUTAGE -> new Intent(context, OutageActivity.class);
       case LOCATION -> new Intent(Settings.ACTION_LOCATION_SOURCE_SETTINGS);
       case BATTERY_EXEMPTION ->
           new Intent(Settings.ACTION_REQUEST_IGNORE_BATTERY_OPTIMIZATIONS, app);

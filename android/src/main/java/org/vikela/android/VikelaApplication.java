@@ -6,6 +6,7 @@ import android.content.ComponentName;
 import android.content.Context;
 import android.content.Intent;
 import android.os.Process;
+import android.os.UserManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ public class VikelaApplication extends Application {
   @Override
   public void onCreate() {
     super.onCreate();
+    if (getSystemService(UserManager.class).isUserUnlocked()) {
+      Languages.migratePreferences(this);
+    }
     getMainLooper()
         .getThread()
         .setUncaughtExceptionHandler(Thread.getDefaultUncaughtExceptionHandler());

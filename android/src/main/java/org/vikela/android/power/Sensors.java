@@ -40,6 +40,10 @@ public final class Sensors extends BroadcastReceiver implements AutoCloseable {
     }
   }
 
+  public long getBootId() {
+    return bootId;
+  }
+
   public static long getBootMicros() {
     return TimeUnit.NANOSECONDS.toMicros(SystemClock.elapsedRealtimeNanos());
   }

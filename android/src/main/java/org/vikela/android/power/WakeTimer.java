@@ -6,6 +6,7 @@ import android.content.Context;
 import android.os.PowerManager;
 import android.os.SystemClock;
 import java.util.concurrent.TimeUnit;
+import org.vikela.core.fleet.Heartbeat;
 
 /**
  * Has the processor running when the device's timer is due, and suspended otherwise. Thread-safe.
@@ -15,7 +16,8 @@ public final class WakeTimer implements AutoCloseable {
   private static final long MIN_ALARM_MILLIS = 5_000;
 
   /** An alarm is always pending within this time. It restarts a killed process. */
-  private static final long MAX_ALARM_MILLIS = TimeUnit.MINUTES.toMillis(15);
+  private static final long MAX_ALARM_MILLIS =
+      TimeUnit.MICROSECONDS.toMillis(Heartbeat.INTERVAL_MICROS);
 
   /** Bounds the energy that a hung step costs. */
   private static final long LOCK_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(10);

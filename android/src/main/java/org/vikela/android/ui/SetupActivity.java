@@ -56,8 +56,8 @@ public final class SetupActivity extends LocalizedActivity {
     list.removeAllViews();
     for (Requirement requirement : Requirement.values()) {
       boolean met = requirement.isMet(this);
-      // OFFLINE_WIFI is also met while no network is saved, so its row must not say "On".
-      if (requirement.isApplicable() && !(met && requirement == Requirement.OFFLINE_WIFI)) {
+      // An inferred requirement is also met while its setting is off, so no row may say "On".
+      if (requirement.isApplicable() && !(met && requirement.isInferred())) {
         View row = getLayoutInflater().inflate(R.layout.requirement, list, false);
         row.<TextView>findViewById(R.id.requirement_title).setText(requirement.getTitleId());
         row.<TextView>findViewById(R.id.requirement_reason).setText(requirement.getReasonId());

@@ -5,11 +5,15 @@ import { createBadge, createHint, createProgress, createUserText } from '../ui/c
 import { createElement } from '../ui/dom.js';
 
 const TONES = new Map([
-  ['silent', 'danger'], ['never_heard', 'warning'], ['low_battery', 'warning'], ['cut_off', 'danger'], ['reporting', 'success'],
+  ['silent', 'danger'], ['never_heard', 'warning'], ['low_battery', 'warning'], ['cut_off', 'danger'],
+  ['interrupted', 'warning'], ['reporting', 'success'],
 ]);
 
 /** The states of a device, in the order in which they are listed. */
 export const DEVICE_STATES = Array.from(TONES.keys());
+
+/** Returns the API's state, except that a recent outage overrides "reporting". */
+export const getState = (row) => (row.state === 'reporting' && row.outage_s > 0 ? 'interrupted' : row.state);
 
 /** Creates a list item, which is a button if there is an `onclick`. */
 export function createFleetRow({ title, tone, badge, fraction, advice, lines }, onclick) {
@@ -24,7 +28,7 @@ export function createFleetRow({ title, tone, badge, fraction, advice, lines }, 
     : createElement('div.item.fleet-row', ...content));
 }
 
-const describeState = (row) => ({ tone: TONES.get(row.state), badge: translate(`fleet.state.${row.state}`) });
+const describeState = (row) => ({ tone: TONES.get(getState(row)), badge: translate(`fleet.state.${getState(row)}`) });
 
 const describeDuration = (key, seconds) => seconds !== undefined && translate(key, { duration: formatDuration(seconds) });
 
@@ -48,13 +52,14 @@ const describeBacklog = (row) => joinParts(
 const describeProblems = (counts) => joinParts(
   describeCount('fleet.silentCount', counts.silent),
   describeCount('fleet.neverHeardCount', counts.never_heard),
-  describeCount('fleet.lowBatteryCount', counts.low_battery));
+  describeCount('fleet.lowBatteryCount', counts.low_battery),
+  describeCount('fleet.interruptedCount', counts.interrupted));
 
 /** Returns the problems and the urgent backlog of the whole fleet as [tone, text]. */
 export function describeFleet({ villages, devices }) {
   const counts = {};
   devices.forEach((device) => {
-    counts[device.state] = (counts[device.state] ?? 0) + 1;
+    counts[getState(device)] = (counts[getState(device)] ?? 0) + 1;
   });
   const cutOffCount = villages.filter((village) => village.state === 'cut_off').length;
   const sumField = (name) => villages.reduce((count, village) => count + village[name], 0);
@@ -86,12 +91,13 @@ export function describeDevice(device) {
   return {
     title: device.name,
     ...describeOutcome(device),
-    advice: translate(`fleet.advice.device.${device.state}`),
+    advice: translate(`fleet.advice.device.${getState(device)}`),
     lines: [
       joinParts(device.device_id, device.village),
       describeAge(device),
       device.version !== undefined
         && joinParts(power, translate('fleet.version', { version: device.version }), describeCount('fleet.relayed', device.relayed_count)),
+      describeDuration('fleet.outage', device.outage_s),
       describeBacklog(device),
     ],
   };

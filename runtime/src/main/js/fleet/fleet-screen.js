@@ -7,7 +7,7 @@ import { createButton, createGroup, createLink, createNotice, createRow, createS
 import { createElement, renderList, setAttributes, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import {
-  createFleetRow, describeCoverage, describeDevice, describeFleet, describeHolder, describeVillage, DEVICE_STATES, rankHolder,
+  createFleetRow, describeCoverage, describeDevice, describeFleet, describeHolder, describeVillage, DEVICE_STATES, getState, rankHolder,
 } from './fleet-rows.js';
 
 const PAGE_SIZE = 50;
@@ -22,8 +22,8 @@ const orderByRank = (items, ranks, getRank) => [].concat(...ranks.map((rank) => 
 function indexFleet(fleet, assignment) {
   const devices = assignment
     ? orderByRank(fleet.devices.filter((device) => device.received !== undefined), [0, 1, 2], rankHolder)
-    : orderByRank(fleet.devices, DEVICE_STATES, (device) => device.state);
-  const getText = (device) => [device.name, device.device_id, device.village, device.version, translate(`fleet.state.${device.state}`)].join(' ');
+    : orderByRank(fleet.devices, DEVICE_STATES, getState);
+  const getText = (device) => [device.name, device.device_id, device.village, device.version, translate(`fleet.state.${getState(device)}`)].join(' ');
   return {
     villages: [
       createSearch((assignment ?? fleet).villages, (village) => village.village),

@@ -1557,6 +1557,7 @@ components:
         heard_age_uncertain: {type: boolean, description: A carrier or headquarters may have been off for over an hour more}
         report_delay_s: {type: integer, description: The report's age when it arrived}
         battery_percent: {type: integer, description: Of the radio's budget. Absent on mains power.}
+        outage_s: {type: integer, description: "How long the phone was on without running the app, at the latest such gap of over an hour in the last week"}
         pending_count: {type: integer, description: Own notes without a receipt}
         urgent_pending_count: {type: integer}
         urgent_failed_count: {type: integer, description: "Urgent notes that expired or were undeliverable in about the last 30 days, and were not sent again"}

@@ -72,6 +72,12 @@ record AndroidHost(
   @Override
   public void finishStep(DeviceAccess device, boolean committed) {
     outages.recordHeartbeat(sensors.getBootId());
+    // The device forgets the value when it reloads its state. Setting it needs no step.
+    device.query(
+        services -> {
+          services.fleet().setOutageMicros(outages.getOutageMicros());
+          return true;
+        });
     fieldTester.sampleBattery();
     notices.publishNotices(device, committed, Sensors.getBootMicros());
     updates.scheduleCheck(device, Sensors.getBootMicros());

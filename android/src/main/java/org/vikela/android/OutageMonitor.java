@@ -54,6 +54,11 @@ public final class OutageMonitor {
     changeListener.run();
   }
 
+  /** Returns the duration of the latest outage, acknowledged or not, or 0 if there is none. */
+  long getOutageMicros() {
+    return preferences.getLong(DURATION_KEY, 0);
+  }
+
   synchronized void recordHeartbeat(long bootId) {
     long nowMicros = Sensors.getBootMicros();
     if (!preferences.contains(TIME_KEY)) {

@@ -10,6 +10,7 @@ import android.app.NotificationManager;
 import android.content.ComponentName;
 import android.content.Context;
 import android.content.Intent;
+import android.net.ConnectivityManager;
 import android.os.UserManager;
 import android.provider.Settings;
 import android.widget.TextView;
@@ -23,8 +24,13 @@ import org.robolectric.Robolectric;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.shadows.ShadowBuild;
 import org.robolectric.shadows.ShadowLooper;
+import org.robolectric.shadows.ShadowNetwork;
 import org.robolectric.shadows.ShadowSystemClock;
 import org.vikela.android.ui.OutageActivity;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
+import org.vikela.node.client.DeviceClient;
+import org.vikela.node.testing.TestNode;
 
 /** An outage is a jump of the boot clock during which the test delivers no alarm. */
 @RunWith(RobolectricTestRunner.class)
@@ -106,6 +112,28 @@ public class OutageTest {
 
     assertThat(findNotification(Notifications.UNLOCK_ID)).isNull();
     assertThat(readScreenText()).containsPattern("7.heures").contains("verrouillage");
+  }
+
+  @Test
+  public void headquartersLearnsOfAnAcknowledgedOutage() throws Exception {
+    app.startDevice();
+    app.application.endProcess();
+    ShadowSystemClock.simulateDeepSleep(Duration.ofHours(6));
+    TestNode clinic = app.startClinic();
+    DeviceClient amina = app.startDevice();
+    openScreen().findViewById(R.id.outage_done).performClick();
+
+    amina.sendMessage(NoteRequest.of("clinic", new byte[1], Priority.URGENT));
+    shadowOf(app.application.getSystemService(ConnectivityManager.class))
+        .getNetworkCallbacks()
+        .forEach(callback -> callback.onAvailable(ShadowNetwork.newInstance(1)));
+
+    AppRule.waitUntil(
+        () -> {
+          ShadowSystemClock.advanceBy(Duration.ofMillis(10));
+          assertThat(clinic.client().getJson("/v1/fleet").findValuesAsText("outage_s"))
+              .containsExactly("21600");
+        });
   }
 
   @Test

@@ -45,7 +45,9 @@ final class FleetFormat {
             .path("devices")
             .valueStream()
             .filter(device -> selected == null || device.has("received"))
-            .sorted(Comparator.comparingInt(FleetFormat::rankDevice))
+            .sorted(
+                Comparator.comparingInt(FleetFormat::rankDevice)
+                    .thenComparing(device -> !device.has("outage_s")))
             .toList();
     Stream<JsonNode> listed = devices.stream().limit(listsAll ? devices.size() : MAX_DEVICE_COUNT);
     StringJoiner text = new StringJoiner("\n\n");
@@ -212,7 +214,8 @@ final class FleetFormat {
 
   private static String formatState(JsonNode row) {
     String state = row.path("state").asText();
-    return STATE_TEXTS.getOrDefault(state, state);
+    return STATE_TEXTS.getOrDefault(state, state)
+        + (row.has("outage_s") ? "; did not run for " + formatDuration(row.path("outage_s")) : "");
   }
 
   private static String formatAge(JsonNode row) {

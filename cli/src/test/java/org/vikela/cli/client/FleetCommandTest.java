@@ -61,6 +61,17 @@ class FleetCommandTest {
   }
 
   @Test
+  void handsetWithAnOutageIsListedFirst() {
+    ObjectNode fleet = Json.createObject();
+    ArrayNode devices = fleet.putArray("devices");
+    devices.addObject().put("device_id", "amina").put("state", "reporting");
+    devices.addObject().put("device_id", "juma").put("state", "reporting").put("outage_s", 32_400);
+
+    assertThat(FleetFormat.formatFleet(fleet, false))
+        .containsPattern("juma +reporting; did not run for 9.*\namina +reporting ");
+  }
+
+  @Test
   void courierCarriesReportsAcrossRestarts() throws Exception {
     TestNode clinic = program.startNode("clinic");
     String path = clinic.publishFile("dosage.pdf", new byte[100]);

@@ -18,16 +18,19 @@ import org.vikela.core.wire.FieldWriter;
  * @param batteryPercent what is left of the radio's budget; null if that has no limit
  * @param relayedCount the copies that it holds for other senders
  * @param release the version of the software
+ * @param outageMicros the duration of its recent {@link Heartbeat.Outage}, or 0 if there was none
  */
 public record DeviceHealth(
     @Nullable Integer batteryPercent,
     OutboxSummary outbox,
     int relayedCount,
     String release,
-    int rosterVersion) {
+    int rosterVersion,
+    long outageMicros) {
   static final int FULL_PERCENT = 100;
 
   private static final int FAILED_URGENT_TAG = 1;
+  private static final int OUTAGE_TAG = 2;
 
   static DeviceHealth decode(byte[] content) {
     ByteReader reader = new ByteReader(content);
@@ -52,7 +55,10 @@ public record DeviceHealth(
             delayCode == 0 ? null : (delayCode - 1) * Micros.MINUTE),
         relayedCount,
         release,
-        rosterVersion);
+        rosterVersion,
+        fields.hasField(OUTAGE_TAG)
+            ? fields.getBounded(OUTAGE_TAG, Integer.MAX_VALUE) * Micros.MINUTE
+            : 0);
   }
 
   byte[] encode() {
@@ -69,6 +75,7 @@ public record DeviceHealth(
             .writeVarint(rosterVersion);
     return new FieldWriter(writer)
         .writeNonZero(FAILED_URGENT_TAG, outbox.failedUrgentCount())
+        .writeNonZero(OUTAGE_TAG, outageMicros / Micros.MINUTE)
         .toByteArray();
   }
 }

@@ -36,6 +36,7 @@ public final class Fleet {
   private final FileLibrary files;
   private final ReportLog log;
   private final ReportRelay relay;
+  private long outageMicros;
 
   public Fleet(
       Kernel kernel,
@@ -69,6 +70,11 @@ public final class Fleet {
           Channel.FLEET, session -> new FleetConversation(session, kernel.getClock(), relay));
       dialWhenOutdated(holdings);
     }
+  }
+
+  /** Sets {@link DeviceHealth#outageMicros} for later reports. The device does not store it. */
+  public void setOutageMicros(long outageMicros) {
+    this.outageMicros = outageMicros;
   }
 
   public Member getHeadquarters() {
@@ -135,7 +141,8 @@ public final class Fleet {
         messages.summarizeOutbox(),
         messages.getStatistics().relayedCount(),
         RELEASE,
-        membership.getVersion());
+        membership.getVersion(),
+        outageMicros);
   }
 
   private Holdings listHoldings() {

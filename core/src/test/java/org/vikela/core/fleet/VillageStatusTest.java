@@ -66,7 +66,7 @@ class VillageStatusTest {
 
   private void addVillage(String name, int peakAgeDays, int... ageDays) {
     int villageIndex = reports.size();
-    DeviceHealth health = new DeviceHealth(50, new OutboxSummary(0, 0, 0, 0, null), 0, "1.0", 1);
+    DeviceHealth health = new DeviceHealth(50, new OutboxSummary(0, 0, 0, 0, null), 0, "1.0", 1, 0);
     for (int days : ageDays) {
       Member member =
           new Member(

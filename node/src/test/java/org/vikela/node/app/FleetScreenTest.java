@@ -96,6 +96,30 @@ class FleetScreenTest {
   }
 
   @Test
+  void phoneThatReportsAnOutageIsListedFirstWithAdvice() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    OutboxSummary outbox = new OutboxSummary(0, 0, 0, 0, null);
+    clinic
+        .node()
+        .getEndpoint()
+        .device()
+        .run(
+            services -> {
+              TestReports.addReport(
+                  services, "amina", new DeviceHealth(60, outbox, 0, "1.0", 1, 0), 0);
+              TestReports.addReport(
+                  services, "juma", new DeviceHealth(60, outbox, 0, "1.0", 1, 9 * Micros.HOUR), 0);
+            });
+
+    browser.openApp(clinic, "fleet");
+
+    browser.waitForText("#fleet-summary", "1 phone stopped Vikela");
+    browser.clickElement("#fleet-devices");
+    browser.waitForText(
+        "#fleet-list li", "Juma", "Interrupted", "Did not run for 9 hours", "locked");
+  }
+
+  @Test
   void alertShowsByVillageWhoOpenedIt() throws Exception {
     TestNode clinic = program.startNode("clinic");
     TestNode juma = program.startNode("juma", clinic);
@@ -164,7 +188,7 @@ class FleetScreenTest {
                     TestReports.addReport(
                         services,
                         "worker-" + index,
-                        new DeviceHealth(index == 0 ? 4 : 60, outbox, 120, "0.4.0", 1),
+                        new DeviceHealth(index == 0 ? 4 : 60, outbox, 120, "0.4.0", 1, 0),
                         Micros.DAY);
                   }
                 }

@@ -57,7 +57,8 @@ final class FleetHandlers {
           "roster_version",
           "received",
           "opened",
-          "urgent_failed_count");
+          "urgent_failed_count",
+          "outage_s");
 
   private final String headquartersId;
   private final long thresholdMicros;

@@ -61,6 +61,7 @@ final class FleetJson {
       if (health.batteryPercent() != null) {
         json.put("battery_percent", health.batteryPercent());
       }
+      putSeconds(json, "outage_s", health.outageMicros() == 0 ? null : health.outageMicros());
       putOutbox(json, latest.getOutbox());
       json.put("relayed_count", health.relayedCount())
           .put("version", health.release())

@@ -228,7 +228,10 @@ public final class NoteIntake {
 
   /** Keeps {@code placeholder} for its successors, and applies it if they are for this device. */
   public void receivePlaceholder(Placeholder placeholder) {
-    if (placeholder.note().header().stream().sender() != selfIndex
+    StreamId stream = placeholder.note().header().stream();
+    // A wiped member receives the notes that this device sent, and no longer has their
+    // placeholders.
+    if ((stream.sender() != selfIndex || isForThisDevice(stream))
         && !buffer.getPlaceholders().isFull()) {
       buffer.getPlaceholders().addPlaceholder(placeholder);
     }

@@ -74,6 +74,10 @@ the suspension and the order of offers, were wrong.
 | An attempt adds the 128 KiB that were sent least recently. The backoff starts once all were sent, and again for each new disk at the path's end. | 7 |
 | A suspended copy is sent once toward a member other than its holder | 0 |
 
+On copies of five disks of seed 7104, the old build stayed stalled for 100 s, and the new one completed the attachments in 28 s.
+`ward` (seed 100, `--facilities shifts --wipe-members-day 9`, one run each) has the same sessions, energy and delays before and after;
+it has no attachments, so it does not measure their cost.
+
 | Rejected, not built | Objection |
 | --- | --- |
 | Skip the copies whose receipt returns | The first carrier returns a receipt that it knows, so it proves nothing of the member |

@@ -13,6 +13,7 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -31,6 +32,21 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
 
     assertThat(getSentState(messageId)).isEqualTo(AttachmentState.EXPIRED_UNCONFIRMED);
     assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+  }
+
+  /** Until its expiry, an attachment that no member has keeps the note pending. */
+  @Test
+  @ExpectedToFail(message = "the sender's copies")
+  void noteThatIsConfirmedAtItsExpiryLeavesNoFragment() {
+    long messageId = sendReferral();
+    copyTextOnly(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+
+    network.runSessions(worker, dayNurse, nightNurse, worker, nightNurse, dayNurse, worker);
+    network.runFor(4 * Micros.DAY);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    assertThat(TestApp.getStatistics(worker).storedBytes()).as("the sender's copies").isZero();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteEvent.CopyHeld;
@@ -39,6 +40,22 @@ class TransitTest extends NoteFixture {
             TestAttachments.readContent(
                 destination, TestAttachments.listReceived(destination).get(0).id()))
         .isEqualTo(photo.getContent());
+  }
+
+  @Test
+  void fragmentsUseOnlyTheEnergyOfFiles() {
+    Attachment photo = TestAttachments.createPhoto("wound.jpg", 30_000);
+    long messageId = TestAttachments.sendReferral(sender, destination.getDeviceId(), photo);
+    MemoryStore snapshot = sender.getStore().takeSnapshot();
+    commitDeferredWrites();
+    restoreSenderWithoutSpareTokens(snapshot);
+    carrier.drainBattery(EnergyUse.REQUESTED_FILES);
+
+    connectChain(sender, carrier, destination);
+    waitUntilDelivered(messageId);
+    network.runFor(TIMEOUT_MICROS);
+
+    assertThat(TestAttachments.listReceived(destination).get(0).transferredBytes()).isZero();
   }
 
   @Test

@@ -82,7 +82,9 @@ final class TransitExchange {
         body -> findNextHop(body) == peerIndex && (body.isUrgent() || !urgentOnly);
     boolean bodySent = false;
     for (Body body : buffer.takeBodies(filter, session.getBatchBytes())) {
-      TrafficClass trafficClass = body.isUrgent() ? TrafficClass.URGENT : TrafficClass.ROUTINE;
+      TrafficClass noteClass = body.isUrgent() ? TrafficClass.URGENT : TrafficClass.ROUTINE;
+      TrafficClass trafficClass =
+          body.getNote().header().isFragment() ? TrafficClass.ATTACHMENT : noteClass;
       if (hasEnergyFor.test(trafficClass.getEnergyUse(body.getDestination() == peerIndex))) {
         sendBody(body);
         bodySent = true;

@@ -2,6 +2,8 @@
 
 from itertools import combinations
 
+from .revocation import may_be_handled, may_be_restored
+
 
 def summarize_note(item):
     attachments = [(a["name"], a.get("sha256") or a["digest"]) for a in item.get("attachments", [])]
@@ -24,30 +26,43 @@ def find_wrong_notes(record):
                 yield note, entry, item
 
 
-def is_successor(record, first, second):
-    """Returns whether an acceptance or a colleague's copy lets `second` end a quarantine.
+def has_release_cause(record, first, second):
+    """Only a revocation can quarantine a note that was listed as a message."""
+    message_id, time = second.first["message_id"], second.latest
+    retracted_id = record.notes[message_id].first.get("retracts")
+    is_accepted = bool(
+        record.list_effective_calls("accept", message_id, time)
+        or record.list_effective_calls("accept_retraction", retracted_id, time)
+    )
+    if first.list_versions(kind="message"):
+        is_revoked = record.get_revocation_time(first.first["sender"]) < time
+        is_handled = not retracted_id and may_be_handled(record, message_id, time)
+        return is_revoked and (is_accepted or is_handled)
+    others = [other for other in record.showings[message_id] if other.node != second.node]
+    return is_accepted or any(other.earliest < time for other in others)
 
-    Only a revocation can quarantine a note that was listed as a message.
-    """
-    item, message_id = first.get_item(second.latest), second.first["message_id"]
+
+def is_successor(record, first, second):
+    """Returns whether `second` ends the quarantine of `first`."""
+    item = first.get_item(second.latest)
+    # A colleague's rejection can follow an acceptance before the next poll.
+    kind = "message" if second.first.get("rejected") else second.first["kind"]
     kinds = {("quarantined", "message"), ("quarantined", "deleted"), ("deleted", "deleted")}
-    is_revoked = record.get_revocation_time(first.first["sender"]) < second.latest
-    note = record.notes.get(message_id)
-    is_accepted = record.list_effective_calls(
-        "accept", message_id, second.latest
-    ) or record.list_effective_calls(
-        "accept_retraction", note and note.first.get("retracts"), second.latest
-    )
-    has_colleague = any(
-        other.node != second.node and other.earliest < second.latest
-        for other in record.showings[message_id]
-    )
     return (
-        (item.get("kind"), second.first["kind"]) in kinds
-        and (first.node, item["message_id"]) == (second.node, message_id)
+        (item.get("kind"), kind) in kinds
+        and (first.node, item["message_id"]) == (second.node, second.first["message_id"])
         and item["index"] == second.first.get("accepted_from")
-        and (not first.list_versions(kind="message") or is_revoked)
-        and (is_accepted or has_colleague)
+        and has_release_cause(record, first, second)
+    )
+
+
+def is_restored_copy(record, first, second):
+    """A restored device quarantines a note that its backup held back, and may since have shown."""
+    note = record.notes.get(second.first["message_id"])
+    return (
+        second.first["kind"] == "quarantined"
+        and not first.get_item(second.latest)
+        and may_be_restored(record, note, second.latest)
     )
 
 
@@ -67,6 +82,7 @@ def find_duplicates(record):
                 is_allowed = not first.get_item(second.latest)
             else:
                 is_allowed = record.is_rolled_back(first.node, first.latest, second)
+                is_allowed = is_allowed or is_restored_copy(record, first, second)
             if first.node == second.node and not (
                 is_allowed or is_descendant(record, first, second)
             ):

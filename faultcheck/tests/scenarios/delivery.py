@@ -67,6 +67,7 @@ def show_original_after_repeat(sample, repeat_indexes):
     {"kinds": ["message", "quarantined"], "colleagues": [], "steps": "revoke"},
     {"kinds": ["message", "quarantined"], "colleagues": [], "steps": "accept"},
     {"kinds": ["message"], "colleagues": [], "steps": "revoke accept"},
+    {"kinds": ["message", "quarantined"], "steps": "revoke"},
 )
 def show_successor(sample, values):
     sample.send_note("1", "ward")
@@ -114,3 +115,19 @@ def retract_note(sample, fields):
 @check_rule(delivery.find_wrong_content, "photo", "truncated")
 def read_attachment(sample, digest):
     sample.add_call("read_attachment", "b", 200, sha256="photo", answer={"digest": digest})
+
+
+@check_rule(
+    delivery.find_duplicates,
+    ("send backup", "quarantined"),
+    ("send backup", "message"),
+    ("backup send", "quarantined"),
+)
+def restore_held_back_note(sample, values):
+    steps, kind = values
+    actions = {"send": lambda: sample.send_note("1"), "backup": lambda: sample.save_backup("b")}
+    for step in steps.split():
+        actions[step]()
+    sample.show_note("b", "1")
+    sample.lose_disk("b", "restore")
+    sample.show_note("b", "1", kind)

@@ -121,6 +121,10 @@ final class CloneRun {
                           StandardCharsets.UTF_8))
               .toList();
       assertThat(texts).filteredOn(shown::contains).isEqualTo(shown);
+      assertThat(TestApp.readInbox(copy))
+          .filteredOn(entry -> entry.message() != null && entry.successorIndex() == 0)
+          .extracting(InboxEntry::messageId)
+          .doesNotHaveDuplicates();
     }
     List<OutboxEntry> sent =
         original.read(services -> services.messages().listOutbox(0, Integer.MAX_VALUE));

@@ -28,9 +28,7 @@ final class DisputeWorkload implements NetworkObserver {
   private final Map<FacilityNote, FacilityNote> retractions = new HashMap<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
-  /** The ids of the notes and retractions for which a call may have committed a decision. */
-  private final Set<Long> acceptedIds = new HashSet<>();
-
+  /** The ids of the notes and retractions for which a call may have committed a rejection. */
   private final Set<Long> rejectedIds = new HashSet<>();
 
   DisputeWorkload(FacilityRun run, long seed) {
@@ -52,7 +50,8 @@ final class DisputeWorkload implements NetworkObserver {
       run.faults.revokeDevice(note.sender);
     } else if (choice > 5 && !run.listMembers().isEmpty()) {
       List<TestDevice> members = run.listMembers();
-      world.tryCall(members.get(random.nextInt(members.size())), this::decideRandomEntry);
+      TestDevice member = members.get(random.nextInt(members.size()));
+      world.tryCall(member, services -> decideRandomEntry(member, services));
     }
   }
 
@@ -70,7 +69,7 @@ final class DisputeWorkload implements NetworkObserver {
     }
   }
 
-  private boolean decideRandomEntry(Services services) {
+  private boolean decideRandomEntry(TestDevice member, Services services) {
     ReceivedNotes inbox = services.messages().getInbox();
     InboxFilter filter = new InboxFilter(null, null, null, null, null, null, null, true);
     List<InboxEntry> undecided = inbox.searchEntries(filter, Long.MAX_VALUE, 64).entries();
@@ -81,9 +80,14 @@ final class DisputeWorkload implements NetworkObserver {
     InboxEntry.Message message = Objects.requireNonNull(entry.message());
     boolean accepted = random.nextBoolean();
     Long disputedId = message.disputedRetractionId();
-    (accepted ? acceptedIds : rejectedIds)
-        .add(disputedId == null ? message.messageId() : disputedId);
+    long decidedId = disputedId == null ? message.messageId() : disputedId;
+    if (accepted) {
+      run.checker.getNote(decidedId).acceptedByMember = true;
+    } else {
+      rejectedIds.add(decidedId);
+    }
     if (random.nextBoolean()) {
+      run.checker.restoredNotes.recordWithheldListing(member, entry);
       inbox.recordWithheldListing(entry.index());
     }
     if (disputedId != null) {
@@ -105,8 +109,7 @@ final class DisputeWorkload implements NetworkObserver {
     boolean revoked = entry.senderStatus() == Standing.REVOKED;
     if (revoked && entry.kind() == InboxEntry.Kind.MESSAGE) {
       world.assertTrue(
-          acceptedIds.contains(note.messageId)
-              || (note.readByMember && !message.content().retraction()),
+          note.acceptedByMember || (note.readByMember && !message.content().retraction()),
           "a revoked handset's note is shown, although nobody read or accepted it",
           device,
           note);
@@ -123,7 +126,7 @@ final class DisputeWorkload implements NetworkObserver {
         device,
         note);
     world.assertTrue(
-        !(applied && revoked) || acceptedIds.contains(expectedId),
+        !(applied && revoked) || (retraction != null && retraction.acceptedByMember),
         "a revoked handset's retraction applies, although nobody accepted it",
         device,
         note);

@@ -49,7 +49,7 @@ final class FacilityChecker implements NetworkObserver {
   private final Set<Long> secondReceiptIds = new HashSet<>();
   private final Set<TestDevice> changed = new HashSet<>();
 
-  private final RestoredNoteChecker restoredNotes;
+  final RestoredNoteChecker restoredNotes;
 
   FacilityChecker(
       World world,
@@ -282,13 +282,8 @@ final class FacilityChecker implements NetworkObserver {
         }
       }
       attachments.checkEntry(device, note, entry, messages);
-      boolean released =
-          restoredNotes.isRelease(
-              device,
-              note,
-              entry,
-              entries,
-              world.mayBeSuspect(device, note.sender, note.incarnation));
+      restoredNotes.recordEntry(device, entry);
+      boolean released = restoredNotes.isRelease(device, note, entry, entries);
       if (released) {
         world.countEvent("restored note released");
       }

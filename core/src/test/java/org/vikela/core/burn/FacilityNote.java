@@ -32,6 +32,7 @@ final class FacilityNote {
 
   boolean deletedByMember;
   boolean readByMember;
+  boolean acceptedByMember;
 
   /** The last note in the sender's outbox, which must come first. */
   @Nullable FacilityNote parent;

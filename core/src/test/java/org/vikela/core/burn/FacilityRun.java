@@ -371,15 +371,8 @@ final class FacilityRun {
           note,
           listMembers(),
           states);
-      // A note that a readmitted member has deleted was not lost with her disk.
-      if (states.size() == inboxes.size()
-          && states.contains("absent")
-          && !world.revoked.contains(note.sender)) {
-        note.sender.read(
-            services -> {
-              checker.warnings.checkWarning(note, notes, services.messages());
-              return services;
-            });
+      if (states.contains("absent") && !world.revoked.contains(note.sender)) {
+        checker.warnings.verifyLostNote(note, notes, states.size() < inboxes.size());
       }
       if (!states.contains("absent")) {
         // A sender has its own attachments, whether or not they reached the facility.
@@ -410,6 +403,7 @@ final class FacilityRun {
   private void verifyGracePeriodEnds() {
     network.runFor(3 * Micros.DAY);
     verifyNoCopies((device, copy) -> false);
+    checker.warnings.verifyLocallyDeletedNotes(notes);
   }
 
   private void verifyNoCopies(BiPredicate<TestDevice, StoredCopy> hasGracePeriod) {

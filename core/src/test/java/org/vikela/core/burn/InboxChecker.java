@@ -97,6 +97,7 @@ final class InboxChecker {
               });
     }
     world.assertTrue(entries.size() >= log.entryCount, "the inbox shrank", device);
+    Set<Long> messageIds = new HashSet<>();
     for (InboxEntry entry : entries) {
       InboxEntry.Message message = entry.message();
       List<Long> identity = List.of(entry.sequence(), message == null ? 0 : message.messageId());
@@ -106,6 +107,11 @@ final class InboxChecker {
           earlier == null ? entry.index() > log.entryCount : earlier.equals(identity),
           "an inbox entry changed",
           device,
+          entry);
+      restoredNotes.recordEntry(device, entry);
+      world.assertTrue(
+          message == null || messageIds.add(message.messageId()) || entry.acceptedFromIndex() != 0,
+          "a message was shown twice",
           entry);
       if (entry.index() > log.entryCount
           && !isRestoredNote(device, log, entry)
@@ -159,14 +165,14 @@ final class InboxChecker {
     if (entry.acceptedFromIndex() == 0) {
       return false;
     }
-    InboxEntry earlier = entries.get((int) entry.acceptedFromIndex() - 1);
-    Submission note = getSubmission(Objects.requireNonNull(entry.message()));
+    InboxEntry.Message message = Objects.requireNonNull(entry.message());
+    Submission note = getSubmission(message);
     world.assertTrue(
-        earlier.kind() == InboxEntry.Kind.QUARANTINED
-            && Objects.equals(earlier.messageId(), entry.messageId()),
-        "an entry repeats one that was not quarantined",
+        restoredNotes.isSuccessor(device, entry, entries)
+            && Arrays.equals(message.content().body(), note.request.body()),
+        "an entry repeats one that no cursor can have skipped",
         entry);
-    return log.shown.contains(note) && world.mayBeSuspect(device, note.sender, entry.incarnation());
+    return log.shown.contains(note) && world.mayHaveForgottenRevocation(device);
   }
 
   private Submission getSubmission(InboxEntry.Message message) {

@@ -1,5 +1,6 @@
 package org.vikela.core.burn;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class LossWarningChecker {
   private final World world;
   private final Map<TestDevice, Integer> fenceCounts = new HashMap<>();
   private final Set<TestDevice> removedDevices = new HashSet<>();
+  private final List<FacilityNote> locallyDeletedNotes = new ArrayList<>();
   private final Map<FacilityNote, Map<TestDevice, Disk>> firstDisks = new HashMap<>();
   private final Map<FacilityNote, Map<TestDevice, Disk>> fragmentDisks = new HashMap<>();
 
@@ -68,11 +70,41 @@ final class LossWarningChecker {
         note);
   }
 
-  /** Checks a {@code note} that no member has, once its sender has met every member. */
-  void checkWarning(FacilityNote note, List<FacilityNote> notes, Messages messages) {
+  /**
+   * Checks a {@code note} that no member has, once its sender has met every member. If a readmitted
+   * member has {@code deletedLocally} her copy, no disk is lost, so the warning is due only when
+   * the second receipt is overdue.
+   */
+  void verifyLostNote(FacilityNote note, List<FacilityNote> notes, boolean deletedLocally) {
+    if (deletedLocally) {
+      locallyDeletedNotes.add(note);
+    } else {
+      verifyWarning(note, notes);
+    }
+  }
+
+  /** Must follow the end of every grace period. */
+  void verifyLocallyDeletedNotes(List<FacilityNote> notes) {
+    locallyDeletedNotes.forEach(note -> verifyWarning(note, notes));
+  }
+
+  private void verifyWarning(FacilityNote note, List<FacilityNote> notes) {
+    note.sender.read(
+        services -> {
+          checkWarning(note, notes, services.messages());
+          return services;
+        });
+  }
+
+  private void checkWarning(FacilityNote note, List<FacilityNote> notes, Messages messages) {
     OutboxEntry entry = messages.findOutboxEntry(note.messageId);
     Replication replication = entry == null ? null : messages.findReplication(entry);
     if (entry == null || replication == null || replication == Replication.CONFIRMED) {
+      return;
+    }
+    // A single_member note awaits no second receipt: see RejoinedMemberTest's expected failure.
+    if (replication == Replication.SINGLE_MEMBER && locallyDeletedNotes.contains(note)) {
+      world.countEvent("sole member's copy deleted before her readmission");
       return;
     }
     boolean outlived =

@@ -1,8 +1,10 @@
 package org.vikela.core.burn;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.vikela.core.kernel.Fenced;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.inbox.Inbox;
@@ -16,7 +18,11 @@ import org.vikela.core.testing.TestDevice;
 final class RestoredNoteChecker {
   private record NoteSet(Commit commit, List<Long> messageIds) {}
 
+  private record Position(TestDevice device, long epoch, long index) {}
+
   private final World world;
+  private final Set<Position> messagePositions = new HashSet<>();
+  private final Set<Position> withheldPositions = new HashSet<>();
 
   /** The notes that each commit left held back. */
   private final List<NoteSet> heldBackSets = new ArrayList<>();
@@ -53,34 +59,63 @@ final class RestoredNoteChecker {
     }
   }
 
+  /** A client has listed {@code entry} as quarantined, so that its cursor may have skipped it. */
+  void recordWithheldListing(TestDevice device, InboxEntry entry) {
+    withheldPositions.add(getPosition(device, entry));
+  }
+
+  /** Must get each entry that {@code device} lists, before {@link #isRelease} does. */
+  void recordEntry(TestDevice device, InboxEntry entry) {
+    if (entry.kind() == InboxEntry.Kind.MESSAGE) {
+      messagePositions.add(getPosition(device, entry));
+    }
+  }
+
   /**
    * Returns whether {@code entry} is the only successor of a quarantined entry, and something can
    * have ended that quarantine: a colleague's copy of a note that a fence of the present disk of
-   * {@code member} quarantined, or, if {@code mayBeRevoked}, a colleague's facts or a decision.
-   * Deletion erases both entries.
+   * {@code member} quarantined, a member's reading or decision, or the recovery of a lost roster.
    */
   boolean isRelease(
-      TestDevice member,
-      FacilityNote note,
-      InboxEntry entry,
-      List<InboxEntry> entries,
-      boolean mayBeRevoked) {
+      TestDevice member, FacilityNote note, InboxEntry entry, List<InboxEntry> entries) {
+    if (!isSuccessor(member, entry, entries)) {
+      return false;
+    }
     boolean restored =
         containsId(appendedSets, member, note.messageId)
-            && note.holders.stream().anyMatch(holder -> !holder.equals(member));
-    return entry.acceptedFromIndex() != 0
-        && (restored || mayBeRevoked)
-        && entries.stream()
-            .anyMatch(
-                earlier ->
-                    earlier.index() == entry.acceptedFromIndex()
-                        && (earlier.acceptedFromIndex() == 0 || mayBeRevoked)
-                        && earlier.successorIndex() == entry.index()
-                        && Objects.equals(earlier.messageId(), entry.messageId())
-                        && earlier.kind()
-                            == (entry.kind() == InboxEntry.Kind.DELETED
-                                ? InboxEntry.Kind.DELETED
-                                : InboxEntry.Kind.QUARANTINED));
+            && note.holders.stream().anyMatch(holder -> !holder.equals(member))
+            && entry.kind() != InboxEntry.Kind.QUARANTINED
+            && entries.get((int) entry.acceptedFromIndex() - 1).acceptedFromIndex() == 0;
+    return restored
+        || world.mayHaveForgottenRevocation(member)
+        || ((note.readByMember || note.acceptedByMember)
+            && world.mayBeSuspect(member, note.sender, note.incarnation));
+  }
+
+  /**
+   * Returns whether {@code entry} is the only successor of a quarantined entry that a cursor may
+   * have skipped. One that was a message can be skipped only after a listing in quarantine, or on a
+   * branch that a fence has ended. Deletion erases both entries.
+   */
+  boolean isSuccessor(TestDevice device, InboxEntry entry, List<InboxEntry> entries) {
+    if (entry.acceptedFromIndex() == 0 || entry.acceptedFromIndex() >= entry.index()) {
+      return false;
+    }
+    InboxEntry earlier = entries.get((int) entry.acceptedFromIndex() - 1);
+    Position position = getPosition(device, earlier);
+    return earlier.successorIndex() == entry.index()
+        && Objects.equals(earlier.messageId(), entry.messageId())
+        && earlier.kind()
+            == (entry.kind() == InboxEntry.Kind.DELETED
+                ? InboxEntry.Kind.DELETED
+                : InboxEntry.Kind.QUARANTINED)
+        && (!messagePositions.contains(position)
+            || withheldPositions.contains(position)
+            || earlier.destinationIncarnation() != entry.destinationIncarnation());
+  }
+
+  private static Position getPosition(TestDevice device, InboxEntry entry) {
+    return new Position(device, entry.destinationEpoch(), entry.index());
   }
 
   private boolean containsId(List<NoteSet> sets, TestDevice member, long id) {

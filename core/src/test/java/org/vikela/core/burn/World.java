@@ -137,7 +137,11 @@ final class World {
    */
   boolean mayBeSuspect(TestDevice reader, TestDevice sender, long incarnation) {
     return revokedGenerations.getOrDefault(sender, -1) >= Member.getGenerationOf(incarnation)
-        || (!revokedGenerations.isEmpty() && hasLostDiskSince(reader, 0));
+        || mayHaveForgottenRevocation(reader);
+  }
+
+  boolean mayHaveForgottenRevocation(TestDevice reader) {
+    return !revokedGenerations.isEmpty() && hasLostDiskSince(reader, 0);
   }
 
   /** Stops {@code device} and replaces its store. Its counter must already have its next value. */

@@ -228,7 +228,7 @@ final class InboxHistory extends FacilityFixture {
         if (entry.index() > state.lastIndex) {
           state.lastIndex = entry.index();
           if (isMessage) {
-            assertThat(state.messageIds.add(entry.messageId()) || entry.acceptedFromIndex() != 0)
+            assertThat(state.messageIds.add(entry.messageId()))
                 .as("entry %d of %s is a repeat after %s", entry.index(), member, actions)
                 .isTrue();
           } else if (entry.kind() != InboxEntry.Kind.DELETED) {

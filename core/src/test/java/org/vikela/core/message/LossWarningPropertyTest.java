@@ -83,12 +83,11 @@ class LossWarningPropertyTest extends FacilityFixture {
     boolean warned = worker.read(services -> services.messages().isLossSuspected(entry));
     Delivery last = findLastDelivery(note, note.disk);
     Delivery lastOfAnyHolder = findLastDelivery(note, lastDisks.getOrDefault(note, note.disk));
-    if (note.disk == disk) {
+    if (note.disk == disk || isAtMember(note)) {
       assertThat(warned).as("false warning of %s", note).isFalse();
     } else if (last.uptimeMicros - note.uptimeMicros > WINDOW_MICROS + DRIFT_MICROS) {
       assertThat(warned).as("warning of %s, which its holder outlived", note).isFalse();
-    } else if (lastOfAnyHolder.savedMicros - note.savedMicros < WINDOW_MICROS
-        && !isAtMember(note)) {
+    } else if (lastOfAnyHolder.savedMicros - note.savedMicros < WINDOW_MICROS) {
       assertThat(warned).as("missed warning of %s", note).isTrue();
     }
     List<OutboxEntry> listed =

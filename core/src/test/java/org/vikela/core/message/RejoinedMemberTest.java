@@ -3,10 +3,51 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.testing.ExpectedToFail;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestInbox;
 
 class RejoinedMemberTest extends FacilityFixture {
+  @Test
+  void senderIsWarnedIfAFormerMemberDeletedTheOnlyCopy() {
+    assertDeletionOfTheOnlyCopyWarns(false);
+  }
+
+  @Test
+  @ExpectedToFail(message = "loss suspected")
+  void senderIsWarnedIfAFormerSoleMemberDeletedTheOnlyCopy() {
+    assertDeletionOfTheOnlyCopyWarns(true);
+  }
+
+  private void assertDeletionOfTheOnlyCopyWarns(boolean soleMember) {
+    if (soleMember) {
+      removeMember(nightNurse, worker, dayNurse, nightNurse);
+    }
+    long messageId = sendNote(worker, "referral", Priority.URGENT, Micros.DAY);
+    network.runSessions(worker, dayNurse);
+    network.runFor(3 * Micros.DAY);
+    if (soleMember) {
+      addMember(nightNurse);
+    }
+    removeMember(dayNurse, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(1);
+    addMember(dayNurse);
+    authority.pushRoster(worker, nightNurse);
+
+    network.runSessions(worker, nightNurse, dayNurse, worker, nightNurse, dayNurse, worker);
+    network.runFor(4 * Micros.DAY);
+
+    assertThat(readEntries(nightNurse)).doesNotContain("referral");
+    OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
+    assertThat(worker.<Boolean>read(services -> services.messages().isLossSuspected(entry)))
+        .as("loss suspected")
+        .isTrue();
+  }
+
   @Test
   void noteThatAFormerMemberDeletedStaysDeletedAndIsNoSecondCopy() {
     long messageId = sendNote("referral");

@@ -165,6 +165,45 @@ class InboxReaderTest {
   }
 
   @Test
+  void incompleteAndDeletedNoteThatARestoreRevivesGetsItsLateAttachmentPosted() throws Exception {
+    amina.stopNode();
+    NoteRequest request =
+        NoteRequest.of("clinic", "three".getBytes(UTF_8), Priority.URGENT)
+            .withAttachments(
+                List.of(Attachment.of("a.jpg", "image/jpeg", new byte[1]).withSuccessor()));
+    TestNode juma = program.startNode("juma", clinic);
+    long messageId =
+        juma.node()
+            .getEndpoint()
+            .device()
+            .call(services -> services.messages().send(request).messageId());
+    clinic.waitForValue("/v1/inbox/3", "/attachments/0/state", "complete");
+    juma.stopNode();
+    backUpClinic();
+    forwardInbox(clinic);
+    clinic.client().deleteResource("/v1/inbox/3");
+    forwardInbox(clinic);
+    restoreClinic();
+    List<Attachment> added = List.of(Attachment.of("b.jpg", "image/jpeg", "late".getBytes(UTF_8)));
+    program
+        .startNode("juma", clinic)
+        .node()
+        .getEndpoint()
+        .device()
+        .call(
+            services -> {
+              services.messages().getAttachments().addAttachments(messageId, added);
+              return messageId;
+            });
+    clinic.waitForValue("/v1/inbox/3", "/attachments/1/state", "complete");
+
+    forwardInbox(clinic);
+    forwardInbox(clinic);
+
+    assertThat(acceptedTexts).containsOnlyOnce("three", "late");
+  }
+
+  @Test
   void refusesTheCursorOfAnotherDevice() throws Exception {
     forwardInbox(clinic);
 

@@ -140,8 +140,8 @@ public final class ReceivedNotes {
   }
 
   /**
-   * Accepts or rejects the disputed retractions of the note at {@code index} or, if it has none,
-   * its disputed correction. They may be deleted. Returns that note's entry.
+   * Accepts or rejects the disputed retractions of the note at {@code index}, which may be deleted.
+   * Returns that note's entry.
    */
   public InboxEntry decideDispute(long index, boolean accepted) {
     return log.getEditor().decideDispute(index, accepted);

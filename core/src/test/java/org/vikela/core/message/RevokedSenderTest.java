@@ -193,6 +193,24 @@ class RevokedSenderTest extends FacilityFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void repeatedDecisionAboutARetractionLeavesACorrectionDisputed(boolean accepted) {
+    dayInbox.markEntries(TestInbox.READ, 1);
+    deliverRetraction();
+    NoteRequest request =
+        NoteRequest.of(CLINIC, new byte[1], Priority.URGENT).withCorrectedIds(List.of(referralId));
+    long correctionId = worker.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(worker, dayNurse);
+    authority.revokeDevice(worker, dayNurse);
+
+    dayInbox.runAction(inbox -> inbox.decideDispute(1, accepted));
+    dayInbox.runAction(inbox -> inbox.decideDispute(1, accepted));
+
+    assertThat(getReferral(dayNurse).disputedRetractionId()).isNull();
+    assertThat(getReferral(dayNurse).disputedCorrectionId()).isEqualTo(correctionId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void correctionIsDisputedUntilAPersonDecidesEvenIfItIsDeleted(boolean accepted) {
     dayInbox.markEntries(TestInbox.READ, 1);
     NoteRequest request =
@@ -208,7 +226,7 @@ class RevokedSenderTest extends FacilityFixture {
     assertThat(getReferral(nightNurse).disputedCorrectionId()).isEqualTo(correctionId);
     assertThat(nightInbox.getCounts().undecidedCount()).isOne();
 
-    nightInbox.runAction(inbox -> inbox.decideDispute(1, accepted));
+    nightInbox.runAction(accepted ? inbox -> inbox.acceptEntry(2) : inbox -> inbox.rejectEntry(2));
     network.runSessions(dayNurse, nightNurse);
     assertThat(getReferral(dayNurse).correctionId()).isEqualTo(accepted ? correctionId : null);
     assertThat(getReferral(dayNurse).disputedCorrectionId()).isNull();

@@ -2,7 +2,6 @@ package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -94,7 +93,7 @@ public final class InboxEditor {
     InboxRecord record = stored.record;
     if (stored.getLatest().index() != index) {
       return log.getView().createLatestEntry(stored);
-    } else if (record.erased() ? record.findRetractedId() == null : !needsAcceptance(record)) {
+    } else if (record.erased() ? !isDecidableTombstone(record) : !needsAcceptance(record)) {
       // A note that was accepted in place has no later position by which to recognize a repeat.
       if (record.isNote() && stored.positions.size() == 1 && resolver.getDecision(record) > 0) {
         return log.getView().createLatestEntry(stored);
@@ -115,6 +114,13 @@ public final class InboxEditor {
       decideNote(record, true);
     }
     return log.getView().createLatestEntry(records.requireAt(index));
+  }
+
+  /** A deleted retraction or quarantined correction still affects another note. */
+  private boolean isDecidableTombstone(InboxRecord record) {
+    NoteMetadata note = record.note();
+    return record.findRetractedId() != null
+        || (note != null && !note.correctedIds().isEmpty() && resolver.isQuarantined(record));
   }
 
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
@@ -145,12 +151,8 @@ public final class InboxEditor {
     InboxRecord record = records.requireAt(index).record;
     int sender = record.stream().sender();
     Retraction strongest = resolver.findRetraction(record);
-    Long correctionId =
-        record.note() == null ? null : resolver.resolveNote(record).disputedCorrectionId();
-    if (correctionId != null && (strongest == null || strongest.verdict() != Verdict.DISPUTED)) {
-      decideNote(Objects.requireNonNull(records.findRecord(sender, correctionId)), accepted);
-    } else if (strongest == null || (strongest.verdict() == Verdict.APPLIED && !accepted)) {
-      throw createConflict("inbox entry " + index + " has no disputed retraction or correction");
+    if (strongest == null || (strongest.verdict() == Verdict.APPLIED && !accepted)) {
+      throw createConflict("inbox entry " + index + " has no disputed retraction");
     } else if (strongest.verdict() != (accepted ? Verdict.APPLIED : Verdict.REJECTED)) {
       resolver.listRetractions(record).stream()
           .filter(retraction -> retraction.verdict() == strongest.verdict())

@@ -38,8 +38,15 @@
     <exec executable="${android.tools}/aapt2/aapt2" failonerror="true">
       <arg line="compile --dir src/main/res -o target/compiled-resources.zip"/>
     </exec>
+    <!-- aapt2 renames the package, but not the authority, which two installed apps cannot share. -->
+    <copy file="src/main/AndroidManifest.xml" todir="${target}" overwrite="true" encoding="UTF-8">
+      <filterchain>
+        <replacestring from="org.vikela.android.files" to="${package.name}.files"/>
+      </filterchain>
+    </copy>
     <exec executable="${android.tools}/aapt2/aapt2" failonerror="true">
-      <arg line="link --manifest src/main/AndroidManifest.xml -o target/resources.ap_"/>
+      <arg line="link --manifest target/AndroidManifest.xml -o target/resources.ap_"/>
+      <arg line="--rename-manifest-package ${package.name}"/>
       <arg line="--java target/generated-sources/aapt2 --proguard target/manifest-rules.pro"/>
       <arg line="--version-name ${version.name} --version-code ${version.code}"/>
       <arg value="-I"/>

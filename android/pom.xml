@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>vikela-android</artifactId>
   <description>The Android app: a foreground service, radios and screens around the runtime.</description>
@@ -12,6 +12,8 @@
     <android.tools>${project.build.directory}/tools</android.tools>
     <!-- Version 1.2.3 has the code 1010203. Android installs no update with a lower code. -->
     <android.versionCode>1${formattedVersion.majorVersion}${formattedVersion.minorVersion}${formattedVersion.incrementalVersion}</android.versionCode>
+    <!-- The name under which Android installs the app. build-apk sets a programme's own. -->
+    <android.package>org.vikela.android</android.package>
     <!-- The build machine's system: linux, osx or windows. -->
     <aapt2.classifier>linux</aapt2.classifier>
   </properties>
@@ -200,7 +202,6 @@
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.2.0</version>
         <executions>
           <execution>
             <id>link-resources</id>
@@ -212,6 +213,7 @@
               <target>
                 <ant target="link-resources">
                   <property name="version.name" value="${project.version}"/>
+                  <property name="package.name" value="${android.package}"/>
                   <property name="version.code" value="${android.versionCode}"/>
                 </ant>
               </target>

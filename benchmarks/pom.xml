@@ -4,10 +4,10 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>vikela-benchmarks</artifactId>
-  <description>Measures and writes docs/benchmarks.md. It is not part of the distribution.</description>
+  <description>Measures and writes benchmarks/results.md. It is not part of the distribution.</description>
   <dependencies>
     <dependency>
       <groupId>org.vikela</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>vikela-cli</artifactId>
   <description>The vikela command and its distribution.</description>
@@ -159,6 +159,36 @@
                     <argument>completion</argument>
                   </arguments>
                   <outputFile>${project.build.directory}/vikela.bash</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.apache.maven.plugins</groupId>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>copy-manual</id>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <property name="manual" location="${project.build.directory}/manual"/>
+                    <delete dir="${manual}"/>
+                    <copy todir="${manual}">
+                      <fileset dir="${project.basedir}/.." includes="README.md CHANGELOG.md docs/**"/>
+                    </copy>
+                    <fileset dir="${manual}" id="pages" includes="**/*.md"/>
+                    <replaceregexp encoding="UTF-8" flags="g" match="\]\(\.\./[^)]*/openapi\.yaml\)" replace="](openapi.yaml)">
+                      <fileset refid="pages"/>
+                    </replaceregexp>
+                    <!-- A link to a file that the archive lacks becomes its path in the source. -->
+                    <replaceregexp encoding="UTF-8" flags="g" match="\[([^\]]*)\]\((?:\.\./(?!examples|docs|README|CHANGELOG|LICENSE)|(?=journal))([^)#]*)[^)]*\)" replace="\1 (`\2` in the source)">
+                      <fileset refid="pages"/>
+                    </replaceregexp>
+                  </target>
                 </configuration>
               </execution>
             </executions>

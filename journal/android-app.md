@@ -66,3 +66,34 @@ The signed APK is 1.2 MB with R8. Names are not obfuscated, so that a stack trac
 ## Signing
 Creating a key whenever none is found would give each new build machine its own, and the only way to install its
 APK erases a phone's notes. The script takes the key's path, and creates one only on request.
+
+## What runs
+
+| Part | Behaviour |
+| --- | --- |
+| Service | Starts at the first unlock after a boot, and after an update. If the process is killed, Android or the app's next alarm restarts it. After "Force stop", the user must open the app. |
+| Timers | Count suspend. The processor sleeps between steps, and an alarm wakes it. |
+| Battery | The radio's budget shrinks with the battery's level, and a charger refills it. What the radio spends is still modelled. |
+| Storage | The store, commit counter and keys are in no-backup storage. The Keystore encrypts the store's key. "Clear storage" in Android's settings erases nothing, and leads to the library. Uninstalling erases everything. |
+| Notifications | One for each unread urgent note or reply, each alert, and each overdue referral that is not dismissed; also reminders, outcomes and follow-ups. They return after a boot or an update. They name the other person, and never hold a note's text. Only the newest are kept. |
+| API | Listens on `127.0.0.1` and needs a token, which only the app's own WebView gets. The WebView loads nothing but the port that its own process holds. |
+| Files | A PDF opens in the phone's viewer, and other files are saved where the user chooses. A new photo or an opened PDF is unencrypted in the app's private cache for a few minutes. The app takes photos itself, so none enters the gallery. |
+| Proxies | A WebView older than Chrome 72 would send notes to a network's HTTP proxy, so the app shows none while there is one. They still travel. |
+| WebView | While it is missing or being updated, the app says so and shows no notes. They still travel. |
+| Keyboard | Is asked not to learn what is typed. |
+| Screenshots | Are blocked while notes are shown. |
+
+## What the tests cover
+
+`mvn -Pandroid verify` adds these to the other tests, and `.ci/run` also signs and verifies the APK.
+
+| Test | Covers | Cannot show |
+| --- | --- | --- |
+| Robolectric on API 26, 29 and 34 | Service, alarms, notifications, screens and recovery | A real Keystore, WebView, camera or Doze, and vendors' task killers |
+| Two whole apps, and their radios alone, over a fake Bluetooth and Wi-Fi with the platform's limits (`-Dvikela.air.seed=N` changes its faults) | Enrolment, a referral and its receipt, a resumed file, process death at each step, denied permissions, adapter toggles, failed dials and cut links | A real Bluetooth or Wi-Fi stack, suspend, and a crowd |
+| Updates and field tests between two apps on that fake | Signed APKs accepted and refused; the fake's values measured, imported and simulated | Android's own signature check and installer; a real battery gauge |
+| The JVM's tests of a store's upgrade, on Android's SQLite classes | Reading earlier releases' stores on each API level; their damage and power loss on API 26 | A phone's own SQLite version and flash |
+| R8's output on a JVM with a 64 MB heap | Notes and a file exchanged with `vikela node`; ODK; the web app's files | Android's runtime, and its SAX parser and XML writer |
+| API signatures | That the APK, with its libraries, calls only Java methods of Android 8 | Calls by reflection |
+
+Code that calls an Android API above level 26 has `@RequiresApi`, and its caller checks the version.

@@ -61,3 +61,22 @@ It shadows Android's classes, not our own ports, so that the classes which call 
 test. Its faults are seeded, but the apps' threads are real, so a seed does not fix the interleaving. Its clock runs
 tens of times faster than real time; timeouts inside a link use the real clock, so load does not trigger them, and
 only one test waits for them. It has no suspend, advert collisions or shared Wi-Fi channels.
+
+## Bearers by Android version
+
+Phones find each other over Bluetooth LE, with no pairing and no prompt. The bearers are chosen so that any two
+Android versions can connect. A field test measures them on your phones.
+
+| | Android 8 and 9 | Android 10 and later |
+| --- | --- | --- |
+| Notes and small files | GATT | L2CAP, which is faster; GATT with an older phone, or if L2CAP fails |
+| Large files | A Wi-Fi Direct group. While the phone is on a Wi-Fi network, it can own a group but joins none. | A Wi-Fi Direct group |
+| Profile that the device plans with | `android`, with the links and groups of `android-slow` | `android` |
+
+- If a group fails, or another app is using Wi-Fi Direct, the transfer continues over Bluetooth.
+- Each radio resumes by itself once its switch is on and its permission is granted.
+- On a Wi-Fi network, a phone also finds other phones and laptops that run `vikela node`, and prefers that network to
+  Bluetooth. It listens in short windows to save energy, and a sleeping phone asks to be woken for one every 2 minutes.
+  The network needs no Internet, mobile data can stay on, and it can be the phone's own hotspot.
+- A phone whose Bluetooth cannot advertise can call other phones, but two such phones never find each other there.
+- Adverts use the Bluetooth company identifier `0xFFFF`, which is assigned to no company.

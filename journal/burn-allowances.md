@@ -35,8 +35,8 @@ only the commits that it erased. The workloads, faults and seeds are unchanged.
 **Test.** `PromiseMonitorTest`, `FacilityCheckerTest` and `CloneCheckerTest` inject a real fault, and then a doctored
 result that it does not explain.
 
-**Finds.** [A start on a full disk](full-disk-blocks-fence.md), [a repeat after a clone](copy-of-destination-repeats-note.md),
-and [a missing entry](reused-cancelled-sequence-has-no-entry.md).
+**Finds.** [A start on a full disk](bugs/full-disk-blocks-fence.md), [a repeat after a clone](bugs/copy-of-destination-repeats-note.md),
+and [a missing entry](bugs/reused-cancelled-sequence-has-no-entry.md).
 The first carrier check was itself wrong in seed 1593: it allowed no second session after a reload had ended the first.
 
 ## What remains, and why
@@ -50,7 +50,7 @@ The first carrier check was itself wrong in seed 1593: it allowed no second sess
 | No entry for a note that its sender has lost | No later header can name it. |
 | `undeliverable` with `destination_reset` for a note that was never shown | The sender cannot tell it from one that the lost disk showed. |
 | A tombstone counts as a copy | That is the meaning of a [second receipt](../docs/facilities.md#two-receipts). |
-| A live note has its second receipt, but stays `pending` (`FacilityCheckerTest`; seeds 1763 and 1919 found it, but no longer reach it) | Only if every member has its tombstone, and no present member's disk ever had one of its attachments, so that [none may sign for it](deleted-facility-note-confirms-attachment.md). |
+| A live note has its second receipt, but stays `pending` (`FacilityCheckerTest`; seeds 1763 and 1919 found it, but no longer reach it) | Only if every member has its tombstone, and no present member's disk ever had one of its attachments, so that [none may sign for it](bugs/deleted-facility-note-confirms-attachment.md). |
 | A copy outlives its expiry (facility seeds 2334, 2394 and 2581) | Only if a member has shown its note, or its holder is its revoked sender, and never at a sender that says `confirmed`. By its holder's age clock, it must be gone 12 hours after its own [grace period](facility-wipes.md#the-grace-period). |
 | A carrier's note is refused by a restored image (seed 2212) | Only if the image predates the fence that the note addresses. It cannot know whether that incarnation has shown the note. |
 | Two custodian losses of any age | A device's age clock stops in these runs' pauses, so its 7 days of evidence have no bound in true time. |

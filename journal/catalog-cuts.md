@@ -63,3 +63,11 @@ change. A laptop whose date is set back between the two commands, but not beyond
 `CatalogCutPropertyTest`, `RevokedPublisherTest`, `StandingTest`, `CutCommandTest`, and `CutBurnTest`, which changes cuts under faults.
 `FileChecker` now also guards the last copy of a revoked publisher's title. `check_cut` of `faultcheck/releases/mixed_fleet.py` runs
 against release 0.5.0.
+
+## What a cut does not cover
+
+- A genuine change that was still on its way is suspended. Keep it once it has reached the device.
+- A revocation never waits for a catalog. If the device has none, was just restored or runs 0.5.0, `push` warns and signs no cut.
+  Until one arrives, devices suspend all of a revoked publisher's changes, and none of any other's.
+- A worker is not told that an alert which she has read was suspended. Send a correction.
+- A thief's withdrawal deletes the copies on the phones that get it before the revocation. They fetch the title again.

@@ -16,7 +16,7 @@ ordinals, and a device's final totals mark its end.
 
 Ages are lower bounds, so a report may be late by an amount that no constant bounds. A fixed allowance
 large enough for a device that crashes often would hide a lost timer on all the others. The allowance
-is [at most](reductions-miss-violations.md) one hour and 0.1% of the lifetime, plus, per fault, the downtime and the time since the device's last
+is [at most](bugs/reductions-miss-violations.md) one hour and 0.1% of the lifetime, plus, per fault, the downtime and the time since the device's last
 recorded commit.
 
 The first version applied the same allowance to carriers' expired copies, and reported 48 violations

@@ -8,7 +8,7 @@ one chain, `core`, `node`, `cli`, `android`, so their tests ran one after anothe
 | The `maven-turbo-builder` extension, which packages before it tests | The artifact could not be resolved, so it was not measured. |
 | Install the jars, then test each module | Not tried: two checkouts on one machine would share those jars. |
 | One build for each slow module in a copy of the sources, selecting tests by package | `node` has tests in `runtime`'s packages, which ran in the wrong build. Another such layout could have run in none. |
-| The same, excluding the other modules' test files by name (chosen) | Each test runs in one build. Each copy compiles its dependencies again. |
+| The same, excluding the other modules' test files by name (chosen) | Each test runs in one build. Each copy takes the first build's compiled classes. |
 
 On 32 cores, `.ci/run` took 9 min 13 s and 93 CPU-minutes in one run. Other jobs kept the load average between
 80 and 105 for over five of those minutes. The sequential time of the same suite was not measured. Below 16

@@ -18,7 +18,7 @@ other versions, and a form that 0.5.0 saved must still equal its retry. A correc
 arrive after the correction and look current. A cancelled correction never left, so it replaces nothing.
 
 **Phones on 0.5.0.** Their edits name no message id. At first the clinic marked only the edit, and its original still looked valid. Now `FormEdits`
-uses the second option for them: in the commit that appends an edit, it compares its `deprecatedID` with the sender's last 512 notes, and states the link
+uses the second option for them: in the commit that appends an edit, it compares its `deprecatedID` with the sender's notes, and states the link
 as a fact of both records. An index of every instance id would cost a row for each form, and lack the migrated ones. Only edits have a row, by which an original
 that arrives later is found. On real nodes, a 0.5.0 carrier relayed a correction intact, and a 0.5.0 clinic
 showed it as an ordinary note.

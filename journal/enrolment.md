@@ -48,3 +48,17 @@ JVM, on loopback with discovery by unicast. One run, on a 32-core machine with a
 
 Each admission reads and writes the whole roster, so the total is quadratic. At about 27 ms an admission,
 batching was not worth its code. No real camera, phone or broadcast was tested.
+
+## The handshake
+
+A code has a public selector of 4 symbols, a secret of 7 (35 bits) and a check symbol, in Crockford's base 32.
+
+1. The device sends the selector. Both sides run J-PAKE (Bouncy Castle, 3,072-bit group) on the code and confirm
+   the key, the device first. Later frames use AES-256-GCM.
+2. The laptop sends the programme's public keys. The device makes its key and saves it
+   encrypted, then offers the public key with a signature that is bound to the session.
+3. The laptop saves the roster with the new entry, and sends it. The device verifies it and saves it encrypted.
+
+A listener sees the selector and the roster's size, and cannot test guesses. A fake laptop tests one guess each
+time a device tries it. A code is locked after 10 wrong attempts in one run of `serve`. A hostile host can
+thus delay enrolment, by locking codes or by sending false refusals.

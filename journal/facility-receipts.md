@@ -100,3 +100,96 @@ note, and later joined the facility, refused that note's attachments.
 Seed 273 with cancellations found another. A facility's only member confirmed an attachment before its note, so the
 sender discarded the fragments. Members then joined and the first lost her disk: the note awaited a second receipt for
 an attachment that no member had. The sender now keeps a fragment as long as it keeps the note.
+
+## The resulting rules
+
+Send to the facility's id as to a device's. The first member that shows the note makes it `delivered`.
+Its `replication` then says how safe it is:
+
+| `replication` | Meaning |
+| --- | --- |
+| `pending` | One member has it. The sender and the carriers keep their copies, and offer them to any member that they meet or have a live path to. They route it again after a third of its lifetime, or on news that the facility has lost a disk. |
+| `confirmed` | A member has signed that two members have it, or its tombstone, and likewise for each delivered attachment. The copies are deleted. |
+| `unconfirmed` | It expired before that second receipt came back. Usually that is only late, and it still confirms the note. The copies travel on for a **grace period** of one more lifetime, three days at most. A pending note also becomes `unconfirmed` at once, with no copies left, if its sender is revoked or replaced, or the facility is closed. |
+| `single_member` | The facility had one member, so no second receipt is expected. If the sender knew that it had lost a disk since the note was written, its present member has signed that she has the note and its attachments. The copies are deleted; after such a loss, fragments stay until they expire. |
+
+Members that only a hub or a relay joins confirm a note by a challenge and a signed response. For half the note's
+lifetime they wait for every member, since the hub's copy is her only source.
+
+Only a note that a member has shown travels in its grace period, and another member marks it `late`. Its sender
+also keeps an `expired_unconfirmed` note for that time, in case the first receipt is still on its way. It stops
+offering an expired note that it has deleted or retracted. A carrier also keeps a fragment that a member has stored, as
+it cannot know whether the note has followed.
+
+An attachment is `delivered` only once one member has had all of it. Its fragments can reach different members, so one
+of over 8 KiB needs her signed **completion receipt**.
+
+Each attachment has a second receipt of its own, and the sender and the carriers keep its fragments until then.
+Once a note is `confirmed`, only that receipt can still make one of its attachments `delivered`.
+If a member deletes a note, the attachments that no member had received end `expired_unconfirmed`, and its `replication`
+is `pending` until then.
+
+### Warnings
+
+Each receipt names the member's phone that holds the note. That phone is **lost** once the sender hears that it was wiped,
+restored, replaced, retired, revoked or removed, even if it was added again. News of a wipe or restore spreads to every village. A note that is not
+`confirmed` is `loss_suspected`, and the app and `vikela outbox` warn, if:
+
+- every phone that is known to have its text is lost, or one that has an attachment which no second member has confirmed;
+- or it is `unconfirmed`, and the facility is closed, or has several members and has had the note's lifetime once more
+  (three days at most). A phone that never returns announces nothing.
+
+No date decides this, nor when the news arrives. The warning ends when another phone confirms the note, which a `pending`
+one does by itself. A `single_member` note must be sent again.
+
+- **Older notes.** A lost phone raises no warning of a note if it also confirmed one that the sender saved ten days later.
+  So a loss warns each worker of her last ten days of notes to that phone, however old they are. A stolen phone that
+  goes on confirming notes for longer than that hides its earlier ones.
+- **Erased notes.** A warned note that retention has erased is listed without its text, until its sender deletes it.
+- **Release 0.5.0** names no phone, and drops the name from a receipt that it carries. Such a receipt counts for any member.
+  If the facility has several, a loss of any of them warns once the note is `unconfirmed`.
+
+### Trust
+
+Notes and attachments are encrypted for the facility's key and signed by their senders, so a member cannot forge one.
+A carrier cannot forge a receipt, but can change the phone that it names, and so raise or delay a warning.
+Any member can mark or delete a note for all. Deleting a `damaged` entry, by hand or by retention, applies only to her own phone, which then gets no repair.
+That deletion gets 409 if the note was already repaired, or if her forwarder awaits a repair.
+She signs no receipt that would count a damaged or locally deleted note, or its attachments, as a copy.
+A removed member keeps what she has, and can read new notes until their senders learn of the removal. Once she
+has learned of it, she drops the notes that she held back, and her deletions apply only to her own phone, also if she is added again.
+
+## What members share
+
+A note that arrives after its `gap` is appended in the same way. If a note was a `gap` at the colleague, that gap
+replaces its `elsewhere` entry when they meet. More than eight notes in a row share one `elsewhere` entry, which stays listed.
+
+These entries cover a sender's last 32 incarnations. They cannot cover the notes of a replaced handset, or those that a
+wipe or restore erased from the sender. Such notes follow from colleagues, marked `out_of_order`. An entry has `epoch` 0 if the sender has restarted
+twice since its notes. If a restored sender then repeats one of its numbers, that note gets no second `elsewhere` entry.
+
+Members share what has happened to a note: that it was read, answered, forwarded, retracted, accepted, rejected or deleted. Each works out
+its status from that and the roster, so members who have met show the same, whatever their dates and whoever heard of a
+revocation first. A note leaves quarantine on hearing that a colleague had read or forwarded it.
+
+A member on release 0.5.0 still copies notes, marks and retractions in both directions, but shows no dispute: she applies or
+quarantines a revoked handset's retraction by its date. After her upgrade she compares all entries with each colleague once, and then agrees.
+
+A note that must wait is **held back**. Every member announces an urgent one, in the app's banner and `GET /v1/inbox/waiting`, until she
+has it, its holder has lost it, or both it and the notes before it have expired. A held-back retraction or correction marks its note
+at once. Members on release 0.5.0 announce only what they hold themselves.
+
+Members also share attachments, form labels, marks and deletions. A session copies only what changed since the last one,
+urgent notes first, and resumes after a cut. A new or wiped member gets everything; if that is a lot, the
+recent notes come first. The attachments of a note that she gets, or gets a fragment of, after its lifetime are `pending`
+for a day. A `missing` attachment still comes from a colleague who has it, at any age.
+
+A member replies from her own address. The worker's inbox entry then has `reply_to`, the facility, so that
+the answer reaches whoever is on duty.
+
+The other members get a signed copy of the reply, with its attachments and its delivery state. It appears in the
+note's conversation, and not in their inbox, search, archive or records system.
+A copy is erased with the note that it answers, or when its sender erases the reply. A member who deletes a reply
+to herself, or to another of her facilities, erases her own copy too. The answer to an onward referral joins the
+conversation on every member, if it is addressed to the facility. A copy with no outcome after its lifetime is `expired_unconfirmed`.
+A revoked member's replies are shown with a warning, from their `sender_status`.

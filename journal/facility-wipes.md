@@ -89,7 +89,7 @@ with the receipt. That would have lasted three days longer, so a holder now answ
 beside the answer.
 
 One run each, on seeds 31, 32 and 33, with no violation. The second column also has
-[live paths](delivered-note-ignores-live-path.md) and a few unrelated fixes, so the gains are not separated.
+[live paths](bugs/delivered-note-ignores-live-path.md) and a few unrelated fixes, so the gains are not separated.
 
 | | `3d9bd4cc` | With the grace period |
 | --- | --- | --- |

@@ -54,3 +54,30 @@ silence only while the receiver is on.
 A pseudonym is an HMAC of the roster index under the programme's first group key, so it survives key rotation and
 needs no exchange. A random pseudonym for each phone would also hide it from holders of the roster, but only a
 session could carry it, and most sightings have no session. The rows use the Haggle layout, which the importer had.
+
+## The settings that a test measures
+
+Put two enrolled phones a few metres apart. Choose Answer on one and Measure on the other, then turn both screens
+off. Allow about 15 minutes. Test one pair at a time: a phone measures the first answering phone that it hears.
+
+| Measured | Setting |
+| --- | --- |
+| Time of a dial, and the share that fail. A fallback from L2CAP to GATT is one dial. | `radio.link_setup_s`, `radio.dial_failure` |
+| Adverts that a continuous scan misses | `radio.advert_loss` |
+| Time until a low-power scan hears a new advert | A comment. The model derives about 5.5 s from its scan windows and 20% loss; a very different time means that the phone's windows are not the model's. |
+| Rates on Bluetooth and Wi-Fi | `radio.ble_bytes_per_s`, `radio.wifi_bytes_per_s` |
+| Time to create and to join a Wi-Fi group | `radio.wifi_create_s`, `radio.wifi_join_s` |
+| Failed joins and broken links | Comments; the model has neither. |
+
+The file gives each value's sample count and range. The next test replaces the results, so save them first.
+
+During the test, notes are saved and still pass over a Wi-Fi network, but not over Bluetooth or Wi-Fi Direct.
+Service resumes when the test ends, is stopped or loses the other phone, and after the app is killed.
+
+Run "Night in normal service" and "Night with no notes passing" on two nights, in the same location and away from
+Wi-Fi networks. Charge and unplug the phone first, then leave it alone. A test ends after 8 hours. A charger or Stop
+ends it earlier, with no result if that is within 4 hours.
+
+Each night gives the whole phone's drain. Their difference, divided by what the model charged on the night in
+service, is `radio.discovery_energy_scale`. A phone with no charge counter reports only percent a day, which is
+too coarse for a setting.

@@ -46,7 +46,7 @@ version should not acquire it. A large outdated copy could block its own success
 explicit request may evict it as the last resort.
 
 Publishing withdrawn content again needs `reinstate`. An exception for the handset that withdrew it
-[revived a wrong chart](directory-reinstates-withdrawn-file.md).
+[revived a wrong chart](bugs/directory-reinstates-withdrawn-file.md).
 
 ## A restored catalog
 

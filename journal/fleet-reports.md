@@ -90,3 +90,33 @@ every device and renders 50, so 100,000 devices would be a download of 34 MB; th
   as a lower bound.
 - A carrier cannot verify a MAC, so a forged report can displace a true one in its buffer. Headquarters refuses it.
 - A buffer holds about 4,000 reports. A courier that is the only link to more than 2,000 devices can fill it.
+
+## The values of a report
+
+| Value | Meaning |
+| --- | --- |
+| Last heard | The time since the latest report was made. No wall clock counts. It reads "at least" if a carrier or headquarters was off for a time that no peer has proved. |
+| Report delay | How long that report took to arrive. A village shows the median. |
+| Receipt delay | The recent mean time from sending a note to its receipt. A village shows the median. |
+| Backlog | The device's own notes that await a receipt, how many are urgent, and the age that the oldest has now |
+| Failed | Its urgent notes that expired or were undeliverable, until 30 days after their time to live, unless they were sent again, corrected or retracted. Failures under release 0.5.0 are not counted. |
+| Not seen | Its referrals of the same period that have arrived, and are overdue because nobody has seen them |
+| Did not run | The latest interruption of a phone in its last week. The app marks a reporting phone that had one "Interrupted". A headquarters on 0.5.0 does not show it. |
+| Gateway | Each radio link's state, load and queue, in `vikela fleet` and the JSON |
+| Battery | What was left of the radio's budget, as on the device's own screen |
+| Version | The release of Vikela. The JSON and CSV also have the roster's version. `vikela fleet` names the handsets before 0.5.0, which must get that release first. |
+
+Counts are as of the report. "Not confirmed" beside a title or alert means that no report has named it yet, so
+the handset may already have it.
+
+A report has counts, durations and short hashes of assigned titles and alerts. It names no note, recipient or
+patient. Carriers can read it. Its MAC has a key that only its device and headquarters can derive, so a carrier
+cannot forge, alter or replay it, although it could drop it or misstate how long it held it.
+
+Each device estimates its hours from headquarters, and passes reports to peers with a lower estimate. A report
+has a few copies (`fleet.copy_limit`; 0 turns reports off), a newer one replaces it, and a carrier's buffer has a
+fixed size. A worker's cost therefore does not grow with the programme; a courier's follows the villages that it
+serves.
+
+A handset reports about twice a day, after the notes of a session that it has anyway. A node on mains power also
+dials, so reports cross a LAN within seconds.

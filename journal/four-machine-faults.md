@@ -78,7 +78,7 @@ The stricter rules give the same violation counts on all three earlier records.
 
 `fb483a52` made a member append `elsewhere` for a fenced sender's earlier incarnation. Facility burn seed 17 with
 cancellations then failed: the entry covered a note that was cancelled, or that no member had shown. A false entry
-is worse than a missing one, so the commit is reverted, and [a later change](fenced-sender-no-elsewhere.md) fixed that finding.
+is worse than a missing one, so the commit is reverted, and [a later change](bugs/fenced-sender-no-elsewhere.md) fixed that finding.
 
 ## The repeat on one machine
 
@@ -91,9 +91,9 @@ Seeds 1 to 6 ran on builds from `fb8234da` on, and found three defects:
 
 | Seed | Defect | State |
 | --- | --- | --- |
-| 2 | [A revoked handset's note stayed `pending`](withdrawn-sender-stays-pending.md) | Fixed |
-| 4 | [A listing was `confirmed` for a photo that one member had](outbox-listing-mixes-two-instants.md) | Fixed |
-| 4 | [A photo was `delivered` before it was whole](split-attachment-reported-delivered.md) | Fixed after the runs below |
+| 2 | [A revoked handset's note stayed `pending`](bugs/withdrawn-sender-stays-pending.md) | Fixed |
+| 4 | [A listing was `confirmed` for a photo that one member had](bugs/outbox-listing-mixes-two-instants.md) | Fixed |
+| 4 | [A photo was `delivered` before it was whole](bugs/split-attachment-reported-delivered.md) | Fixed after the runs below |
 
 ### Results after the two fixes
 
@@ -106,11 +106,11 @@ The violations are those of [the reviewed rules](#review-of-the-changed-rules).
 | `5c07866a` | 4 | 2,001 | 784 | 346 | 45 | 124 | 0 |
 | `5c07866a` | 7 | 2,166 | 910 | 350 | 56 | 187 | **1** |
 
-**In seed 7, [a late receipt made a confirmed note unconfirmed](late-receipt-unconfirms-note.md).** A rule's exception hid that
+**In seed 7, [a late receipt made a confirmed note unconfirmed](bugs/late-receipt-unconfirms-note.md).** A rule's exception hid that
 until the review. `1b84386e` fixed it.
 
 **Seed 191 at `fce23145` broke the erasure rule for 2 of 2,029 notes, which is open.** The reviewer ran it.
-[A removed member carried sealed copies of notes that she had deleted](removed-member-carries-deleted-note.md).
+[A removed member carried sealed copies of notes that she had deleted](bugs/removed-member-carries-deleted-note.md).
 
 **Seed 8 at `63c54bdc` had one violation, which is open.** A member deleted a note within a second of its attachments' arrival.
 The sender kept it `pending`, with the attachments `delivered`, although every member had its tombstone. No poll saw them whole,
@@ -167,7 +167,7 @@ The rehearsals' records were checked again too:
 | 4 | The two defects above; a restored sender's `pending` note |
 | 5, 6 | None |
 
-**Both restored senders' alarms were true:** [no second receipt came back over a live path](transit-omits-second-receipt.md).
+**Both restored senders' alarms were true:** [no second receipt came back over a live path](bugs/transit-omits-second-receipt.md).
 
 Three more exceptions were then narrowed, each with doctored records:
 

@@ -69,7 +69,7 @@ the backlog does.
 ## Delivery against power, commit 7e81402
 
 Seeds 31-33. "Villages" is `scenario generate clinic --titles 0 --market-size 0 --hamlet-size 12`.
-Cells are ratio / mW. [The benchmarks](../docs/benchmarks.md#listening) have the current curves.
+Cells are ratio / mW. [The benchmarks](../benchmarks/results.md#listening) have the current curves.
 
 | Policy | Villages, `android` | Villages, slow | Conference, `android` |
 | --- | --- | --- | --- |

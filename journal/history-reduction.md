@@ -30,7 +30,7 @@ rule needs, so that reduction is exact.
 A run on one machine uses the same code: local checks, one reduction, a merge. Almost every
 broken-history test runs both ways.
 
-[A later change](reductions-miss-violations.md) widened both hashes. The sizes below precede it.
+[A later change](bugs/reductions-miss-violations.md) widened both hashes. The sizes below precede it.
 
 ## Measurements
 

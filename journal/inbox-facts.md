@@ -62,5 +62,5 @@ compressed up to 256 earlier ones again. The load is slower, as it compares each
   drops her checkpoints, and those that she issued are void.
 - **That a quarantined correction could simply not count.** Its original then looked plainly valid again, so it is disputed too.
 
-**Left.** A fact that only a lost disk held is lost. An uninformed member who reads a thief's note releases it for all. A client that took a note
-as a message gets it again if another client listed it while it was quarantined; `accepted_from` names the first entry.
+**Left.** A fact that only a lost disk held is lost. An uninformed member who reads a thief's note releases it for all.
+[A later entry](repeated-entries.md) covers the clients that got an accepted note twice.

@@ -14,7 +14,7 @@ The first three were rejected on argument. Waiting costs nothing, because space 
 and the evidence arrives in that contact's summary, before downloads are planned. The earliest custodian
 knows no earlier one, so crossed removals leave a copy. `RemovalTest` checks this in 20 trials of five holders
 with cuts and restarts. The custodian must be in the session: with stored evidence,
-a wiped publisher [lost its title](remove-drops-last-copy.md).
+a wiped publisher [lost its title](bugs/remove-drops-last-copy.md).
 
 **Cost.** A removal beside the publisher leaves one custodian, as before the title left it. Other holders
 may count the remover as a custodian for up to a week.

@@ -33,7 +33,7 @@ Every launcher of the nine runs exited with 0, and `check` passed the merged red
 inference, that districts waited for the slowest one, but does not prove it.
 
 A review of the scheduler, the delegations and the transport found no cycle of waits and no lost wake-up. It found
-[a long wait at the end of a run](finished-replayer-idles.md), which cannot explain idling at hour 226 of 240. The later
-runs have that fix and the [checkpoint log](kill-forgets-energy.md).
+[a long wait at the end of a run](bugs/finished-replayer-idles.md), which cannot explain idling at hour 226 of 240. The later
+runs have that fix and the [checkpoint log](bugs/kill-forgets-energy.md).
 
 **Not covered:** more than 48 replayers or 1,200 devices, markets of 400, network delay, partitions and power loss.

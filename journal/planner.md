@@ -3,7 +3,7 @@
 The oracle gets only 35 to 65% of referrals through in a day, so timetables matter more than routing. The
 aims were five changes that remove twice the late referrals of the best simple rule, 5 points from free changes,
 and, as a goal, half of all late referrals. **The first and last are missed, and the second holds in two
-families of three.** [The manual](../docs/planning.md#results) has the figures.
+families of three.** [Results](#results) has the figures.
 
 ## The evaluator
 
@@ -132,3 +132,30 @@ adequate objective. That is more than on the benchmark workloads, whose villages
 Simulations take four fifths of a plan's time. They run concurrently, without files, and with fewer seeds for a
 large programme. With 3,000 workers, their analysis had not ended after 90 s on 8 cores: it decoded a note's
 trace once for each of its clinic's thousands of gatherings. It now does so once, and skips those outside the note's transit.
+
+## Results
+
+The planner was tuned on the example only. These three families of programmes are generated too. Each figure is
+the oracle's, as the mean and range of seeds 31 to 34.
+
+| | `district` | `valley` | `drylands` | Aim |
+| --- | --- | --- | --- | --- |
+| Villages; workers in each; couriers' days a week | 40; 75; 5 | 30; 10; 4 | 48; 5; 3 | |
+| In time today | 41% | 32% | 15% | |
+| Points from free changes | 7.7 (6.9-8.5) | 9.2 (8.1-11.5) | **3.8** (3.1-4.7) | 5 |
+| Points from five changes | 12.8 (11.9-13.4) | 21.1 (17.3-22.6) | 15.8 (14.6-17.7) | |
+| Those over the best single rule's | **1.32** (1.09-1.48) | **1.68** (1.47-1.86) | **1.58** (1.50-1.63) | 2 |
+| Estimated bound on that ratio | 1.57 (1.25-1.77) | 2.15 (1.75-2.67) | 1.90 (1.85-1.95) | |
+| Over the best rule or mix of rules | 1.22 (1.06-1.34) | 1.42 (1.19-1.65) | 1.38 (1.26-1.53) | |
+| Five added couriers over the best single courier rule's | 2.25 (2.10-2.37) | 1.82 (1.68-1.92) | 1.80 (1.61-2.19) | |
+| Late referrals removed by five changes; with free ones too | **22%; 30%** | **31%; 38%** | **19%; 22%** | 50% |
+| Seed 35: points from free changes; ratio to the best single rule | 7.6; **1.40** | 8.2; **1.66** | **3.2; 1.52** | 5; 2 |
+
+**Bold figures miss their aim.** The six rules repeat present routes, send couriers to the worst villages or
+clinics, or give those relays or uplinks. A rule gets the same number and kinds of changes and the same limits
+for a courier, and counts the late referrals again after each change. The mix evaluates all six for each change.
+The bound adds the five best gains as if each were the only change. It is not a proof, since changes can gain more together.
+`benchmarks/run --only 'plan-.*'` repeats the comparison.
+
+On 8 virtual AMD EPYC cores, without the rollout, the example takes 3 min 29 s: 39 s for the search, and the rest for twelve simulations.
+On 32, a `district` of 40 villages and about 3,000 workers takes 3 min 46 s, with eight simulations. Each was timed once.

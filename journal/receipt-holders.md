@@ -3,7 +3,7 @@
 **Problem.** A first receipt said only that some member had a note. The sender guessed which losses concerned it from
 time: the age of a fence, the date of a revocation, or when it learned a new key. Late news of a removal warned of nothing,
 and the wipe of a device that joined later warned of notes that it never had. One fix of the second hid a real loss
-([the attempt](new-members-old-wipe-warns-falsely.md)).
+([the attempt](bugs/new-members-old-wipe-warns-falsely.md)).
 
 **Design.** A receipt names the member's index and incarnation. The sender keeps the set of holders of each note's text and
 fragments, and for each holder the last note that it receipted. `LossWarnings` computes the warning from these, the roster and
@@ -39,6 +39,12 @@ The change also offers every copy again after any change of its facility. One ru
   stolen phone read "Delivered". The warning ends when another disk confirms the note.
 - Without a date of the loss, a disk that is lost a year later warns of the last ten days of each sender's notes to it.
 - If two members are wiped, the warning waits for news of the holder. It used to follow news of either.
+
+**A readmitted member.** What a removed member deletes is lost to the facility, but her readmission ended the warning. Counting every
+removal since a note was saved gave false warnings in 7 of 60 histories, since a receipt did not say whether it preceded the removal. It now
+names the key generation at which its holder joined, for one more byte. Each removal rotates the key, so the order of roster entries is not
+needed. The property test has this as a fifth kind of loss, and passes 400 seeds. The warning also stays if she deleted nothing,
+unless the note is receipted again.
 
 **What stays on a clock.** A phone that never returns announces nothing, so an `unconfirmed` note still warns after a second
 lifetime, now by the lower bound of its age, which no date changes. A receipt that passed a 0.5.0 device has no holder. It is

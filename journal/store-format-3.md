@@ -54,7 +54,7 @@ that itself, since headquarters still runs 0.5.0 when the answer is needed.
 
 ## A linked store
 
-The first fix swapped the link's target. That repeated [an attempt that had lost data](upgrade-leaves-linked-store-plaintext.md):
+The first fix swapped the link's target. That repeated [an attempt that had lost data](bugs/upgrade-leaves-linked-store-plaintext.md):
 the target may hold other files. Such a store is now refused until its files are moved.
 
 ## Limits that were challenged

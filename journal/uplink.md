@@ -56,3 +56,56 @@ counts their urgent notes that reached the clinic within 24 h, with unlimited fl
 count as audible neighbors for the router: with six, a hub would take itself to be in a crowd and learn nothing. That
 change follows from the code, and its gain was not measured. Nor was the traffic of a busy site, where each
 visitor causes a session over the uplink.
+
+## What crosses an uplink
+
+| Data | Rule |
+| --- | --- |
+| Notes, attachments, receipts | Those for a destination behind it. Notes overtake files. |
+| A facility's inbox | Only between two members. Through a hub, each gets the note itself, and they confirm it, but share no marks, replies or deletions. |
+| The roster, the catalog and alerts | Always |
+| A title's content | Only if it is requested by, or assigned to, the node, a device that it met, a member of its village or another of its uplinks; or if it replaces a damaged, lost or outdated copy on the node or behind another uplink |
+| Idle traffic | A keepalive every minute or two |
+
+An assigned course therefore crosses once to each site. Give a hub and a gateway a cache that holds all the titles in
+transit. `--peer` is for a LAN: it repeats its advert every second and fills caches.
+
+## Measured between two sites
+
+`UplinkBenchmark`, in the tests of `cli`, runs a worker, two gateways and a clinic as processes. A proxy gives the
+uplink 8 kB/s, a round trip of 600 ms and NAT. Notes have 3 kB. Each figure is from one run on a shared 32-core
+machine, and byte counts include estimated headers. No real mobile network was tried.
+
+| Figure | Measured |
+| --- | --- |
+| First urgent note after the nodes start, worker to clinic | 3.0 to 3.5 s |
+| A note and its receipt | 2.5 s and 5.0 kB |
+| Urgent note during a video, slowest of 12 | 4.1 s |
+| A requested video | 7.8 kB/s, or 93 kB/s on a link of 100 kB/s |
+| Idle | 4 B/s, or 0.35 MB a day |
+| Receipt after the end of a silent 20 s outage | 5 s |
+| A note towards the NAT side, after a silent drop of an idle uplink | 75 s |
+
+## When a phone connects, and at what cost
+
+| Event | It connects |
+| --- | --- |
+| A signal returns | At once |
+| An urgent note is written, or handed to the phone | At once |
+| A routine note or a receipt waits | After a minute, for all of them together |
+| Nothing waits | Every 5 to 35 minutes, to ask for its village's notes |
+| No hub answers | At growing intervals, up to 4 hours; at once for its user's urgent note or a new signal |
+
+Between those times the connection stays open and silent, so the hub can usually send an urgent note at once. The modem gets about a fifth of
+the radio's energy; when that is spent, only urgent notes wake it. A device on mains power, with a network that is not billed,
+stays connected to two hubs instead.
+
+From `UplinkCostTest`, in virtual time with a round trip of 0.6 s. No real mobile network was tried.
+
+| Case | Bytes of frames | With 40 B for each packet and its acknowledgement |
+| --- | --- | --- |
+| One note and its receipt, beyond the sealed note: new connection | 730 | 2,000 |
+| The same on a site's open connection | 165 | 800 |
+| A day of an idle site with two hubs, while 20,000 notes cross one | 52,000 | 290,000 |
+
+An idle phone that always has a signal counts 0.7 MB in 30 days, and one whose signal returns every 30 s, 2.9 MB.

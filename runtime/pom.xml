@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.vikela</groupId>
     <artifactId>vikela-parent</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>vikela-runtime</artifactId>
   <description>What every real device needs around core: driver, store, HTTP API, web app, OpenRosa and LAN radio.</description>

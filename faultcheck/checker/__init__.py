@@ -4,10 +4,12 @@ A rule is a function of a `Record` that yields the evidence of each violation.
 """
 
 from . import agreement, copies, delivery, durability, erasure, forwarding, loss_warnings
-from . import order, outcomes, progress, revocation, statuses
+from . import districts, gateways, hubs, library, order, outcomes, progress, referrals, revocation
+from . import onward, roster, statuses
 
 MODULES = [durability, delivery, order, copies, outcomes, erasure, statuses, progress]
-MODULES += [revocation, agreement, forwarding, loss_warnings]
+MODULES += [revocation, agreement, forwarding, loss_warnings, library, roster, hubs]
+MODULES += [referrals, onward, districts, gateways]
 RULES = [
     function
     for module in MODULES

@@ -8,6 +8,7 @@ from .revocation import list_final_notes
 SHARED_FIELDS = """
     kind digest read answered forwarded retracts retracted_by disputed_by rejected_retraction
     rejected corrects corrected_by disputed_correction missing_correction repeat_of
+    onward origin_warning
     sender_name sender_village sender_status
 """.split()
 
@@ -15,7 +16,11 @@ SHARED_FIELDS = """
 def summarize_status(item):
     """The time alone changes a `pending` attachment to `missing`."""
     attachments = [a["name"] for a in item.get("attachments", []) if a["state"] == "complete"]
-    return {name: item.get(name) for name in SHARED_FIELDS} | {"attachments": attachments}
+    statements = item.get("status", {}).get("statements", [])
+    return {name: item.get(name) for name in SHARED_FIELDS} | {
+        "attachments": attachments,
+        "statements": sorted(statements, key=lambda statement: statement["status_id"]),
+    }
 
 
 def list_differences(first, second):
@@ -35,16 +40,6 @@ def find_unequal_statuses(record):
                 yield message_id, node, other_node, differences
 
 
-def list_versions_of(record, message_id):
-    """Returns the ids of the notes that corrections connect with `message_id`."""
-    links = [{key, note.first.get("corrects")} for key, note in record.notes.items()]
-    links = [link for link in links if None not in link]
-    version_ids = {message_id}
-    while any(link & version_ids and link - version_ids for link in links):
-        version_ids.update(*(link for link in links if link & version_ids))
-    return version_ids
-
-
 def find_wrong_corrections(record):
     """A note names the latest valid correction that its inbox has."""
     items = list_final_notes(record)
@@ -61,10 +56,16 @@ def find_wrong_corrections(record):
             correction = items.get((node, correction_id), {})
             if (
                 correction.get("kind") not in ("message", "deleted")
-                or correction_id not in list_versions_of(record, message_id) - {message_id}
+                or correction_id not in record.list_versions_of(message_id) - {message_id}
                 or record.notes[correction_id].latest < record.notes[message_id].earliest
             ):
                 yield node, item
+
+
+def omit_author_names(item):
+    """The API's schema says that renaming a statement's author is no change in the feed."""
+    statements = item.get("status", {}).get("statements", [])
+    return item | {"status": {"statements": [s | {"set_by_name": None} for s in statements]}}
 
 
 def find_outdated_feeds(record):
@@ -81,9 +82,7 @@ def find_outdated_feeds(record):
                 listed = {item["message_id"]: item for item in items}
                 for message_id in changed_ids - {None}:
                     item, copy = listed.get(message_id, {}), feed.get(message_id) or {}
-                    if item.get("kind") == "deleted":
-                        # The feed does not follow this field of a tombstone.
-                        copy = copy | {"sender_status": item["sender_status"]}
+                    item, copy = omit_author_names(item), omit_author_names(copy)
                     if list_differences(item, copy) or item.get("index") != copy.get("index"):
                         yield node, poll["end"], message_id, list_differences(item, copy)
                 changed_ids.clear()

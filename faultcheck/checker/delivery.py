@@ -19,10 +19,18 @@ def find_wrong_notes(record):
         receivers = record.list_receivers(note.first["destination"])
         if entry.node not in receivers or entry.first["sender"] != note.node:
             yield note, entry
-        calls = record.sends.get(note.first.get("digest"))
-        expected = calls[0]["request"] if calls else note.first
+        calls = record.list_send_calls(note)
+        expected = [calls[0]["request"] if calls else note.first]
+        if note.first.get("onward") == "referral":
+            # Its sender adds each attachment that arrives later, and these travel in any order.
+            expected = [
+                note.first | {"attachments": list(attachments)}
+                for version in note.list_versions()
+                for count in range(len(version.item.get("attachments", [])) + 1)
+                for attachments in combinations(version.item.get("attachments", []), count)
+            ]
         for _, _, item in entry.list_versions(kind="message"):
-            if summarize_note(item) != summarize_note(expected):
+            if summarize_note(item) not in map(summarize_note, expected):
                 yield note, entry, item
 
 
@@ -45,6 +53,10 @@ def has_release_cause(record, first, second):
 def is_successor(record, first, second):
     """Returns whether `second` ends the quarantine of `first`."""
     item = first.get_item(second.latest)
+    # A poll reads the page with `first` before the one with `second`.
+    for version in first.list_versions(kind="quarantined", accepted_as=second.first["index"]):
+        if version.earliest < second.latest < version.latest:
+            item = version.item
     # A colleague's rejection can follow an acceptance before the next poll.
     kind = "message" if second.first.get("rejected") else second.first["kind"]
     kinds = {("quarantined", "message"), ("quarantined", "deleted"), ("deleted", "deleted")}
@@ -66,6 +78,21 @@ def is_restored_copy(record, first, second):
     )
 
 
+def is_accepted_after_restore(record, first, second):
+    """A restore erased `first`, and a person then accepted the backup's quarantined entry."""
+    note = record.notes[second.first["message_id"]].first
+    calls = record.list_effective_calls("accept", note["message_id"], second.latest)
+    calls += record.list_effective_calls("accept_retraction", note.get("retracts"), second.latest)
+    return (
+        not first.get_item(second.latest)
+        and any(is_successor(record, e, second) for e in record.showings[note["message_id"]])
+        and any(
+            record.list_losses(first.node, first.latest, call["start"], kind="restore")
+            for call in calls
+        )
+    )
+
+
 def is_descendant(record, first, last):
     """Decisions can end a quarantine more than once."""
     return is_successor(record, first, last) or any(
@@ -83,6 +110,7 @@ def find_duplicates(record):
             else:
                 is_allowed = record.is_rolled_back(first.node, first.latest, second)
                 is_allowed = is_allowed or is_restored_copy(record, first, second)
+                is_allowed = is_allowed or is_accepted_after_restore(record, first, second)
             if first.node == second.node and not (
                 is_allowed or is_descendant(record, first, second)
             ):
@@ -93,7 +121,8 @@ def find_unmarked_repeats(record):
     """A sender that has lost an idempotency key saves a retry as a new note."""
     previous_entries = {}
     for entry in record.entries:
-        if entry.first["kind"] == "message" and "retracts" not in entry.first:
+        # `find_unrequested_onward_notes` counts the notes that share a referral's text.
+        if entry.first["kind"] == "message" and not entry.first.keys() & {"retracts", "onward"}:
             previous = previous_entries.get((entry.node, entry.first["digest"]))
             previous_entries[entry.node, entry.first["digest"]] = entry
             other = previous.get_item(entry.latest) if previous else {}
@@ -124,7 +153,7 @@ def find_wrong_retraction_marks(record):
         target = items.get((node, item.get("retracts", "")), {})
         if item["kind"] == target.get("kind") == "message" and "retracted_by" not in target:
             yield node, target
-        if "retracted_by" in item and not record.list_events("retract", id=message_id):
+        if "retracted_by" in item and not record.may_be_retracted(message_id):
             yield node, item
 
 

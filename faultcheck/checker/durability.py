@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from .record import NO_ANSWER
+from .record import NO_ANSWER, compute_comment_digest
 
 
 def find_lost_notes(record):
@@ -18,10 +18,18 @@ def find_lost_notes(record):
 
 def find_wrong_outbox_content(record):
     """Each listed note has the text of a request that was not refused."""
+    comments = {
+        (call["node"], compute_comment_digest(call))
+        for call in record.events["send_onward"]
+        if call["status"] in (201, NO_ANSWER) and "comment" in call["request"]
+    }
     for note, version in record.list_note_versions():
         calls = record.sends.get(version.item.get("digest"), [])
         is_accepted = any(call["status"] in (201, NO_ANSWER) for call in calls)
-        if not (is_accepted or "retracts" in version.item or version.item.get("deleted")):
+        is_accepted |= (note.node, version.item.get("digest")) in comments
+        # The rules in `onward` check the content of a note with that field.
+        is_generated = version.item.keys() & {"retracts", "onward"}
+        if not (is_accepted or is_generated or version.item.get("deleted")):
             yield note, version
 
 
@@ -55,6 +63,15 @@ def find_lost_marks(record):
             yield call["node"], call["id"], call["end"]
 
 
+def is_backup_current(record, loss, last_poll):
+    """Returns whether `loss` restored a backup after which its node had committed nothing."""
+    if loss["kind"] != "restore":
+        return False
+    (backup,) = record.list_events("disk", node=loss["node"], kind="backup")
+    polls = [poll for poll in record.polls[loss["node"]] if poll["end"] < backup["end"]]
+    return polls[-1]["commit_count"] == last_poll["commit_count"]
+
+
 def find_wrong_fences(record):
     """A store that disagrees with its counter fences at once, and an intact one never does."""
     for node, polls in record.polls.items():
@@ -62,6 +79,7 @@ def find_wrong_fences(record):
             losses = record.list_losses(node, previous["end"], poll["end"])
             if losses:
                 is_detectable = losses[-1]["counter"] == "kept"
+                is_detectable &= not is_backup_current(record, losses[-1], previous)
                 is_wrong = is_detectable and poll["incarnation"] <= previous["incarnation"]
             else:
                 earlier = record.list_losses(node, end=poll["end"])

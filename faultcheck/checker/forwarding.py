@@ -38,9 +38,11 @@ def find_wrong_posts(record):
         if payload["kind"] in ("message", "attachment") and not payload.get("deleted"):
             note = record.notes.get(payload["message_id"])
             sent = note.first if note else {}
-            digests = {a["name"]: a["sha256"] for a in sent.get("attachments", [])}
+            # An onward note gains the attachments that reach its sender later.
+            items = [v.item for v in note.list_versions()] if "onward" in sent else [sent]
+            digests = {a["name"]: a["sha256"] for i in items for a in i.get("attachments", [])}
             expected = (digests | {None: sent.get("digest")}).get(payload.get("name"))
-            if not note or payload["sender"] != note.node or payload["digest"] != expected:
+            if not note or payload["sender"] != note.node or payload.get("digest") != expected:
                 yield post
 
 

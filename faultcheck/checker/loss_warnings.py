@@ -31,10 +31,13 @@ def find_false_loss_warnings(record):
 
 
 def find_missing_loss_warnings(record):
-    """A sender that still gets news is warned of an unconfirmed note that no member has."""
+    """A sender that still gets news is warned of an unretracted note that no member has."""
     held_ids = {message_id for _, message_id in list_final_notes(record)}
     for message_id, note in record.notes.items():
         item = note.get_item()
         if item.get("replication") in ("pending", "unconfirmed") and message_id not in held_ids:
-            if record.get_withdrawal_time(note.node) == inf and not item["loss_suspected"]:
+            is_warning_due = (
+                record.get_withdrawal_time(note.node) == inf and "retracted_by" not in item
+            )
+            if is_warning_due and not item["loss_suspected"]:
                 yield note, item["replication"]

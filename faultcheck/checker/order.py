@@ -1,43 +1,11 @@
 """Promise 3: notes are shown in send order, and a skipped one has a true entry in its position."""
 
 import functools
-from collections import defaultdict
 from itertools import pairwise
 
 from .delivery import is_successor
+from .placeholders import index_placeholders
 from .record import may_have_expired
-
-
-def is_covered(record, entry, note):
-    """Returns whether a gap or elsewhere `entry` stands for `note`, which is in its stream."""
-    item = entry.first
-    sequences = {version.item["sequence"] for version in note.list_versions()}
-    if item["incarnation"] != note.first["incarnation"] or not any(
-        item["sequence"] <= sequence <= item["last_sequence"] for sequence in sequences
-    ):
-        return False
-    # An image or a replacement reuses sequences, so the entry's epoch must have had the note.
-    times = [poll["end"] for poll in record.polls[note.node] if poll["epoch"] == item["epoch"]]
-    for other in record.streams[note.node, item["destination"]] if not times else []:
-        # A fence can end an epoch before its first poll.
-        times += [
-            other.latest for e in record.list_showings(other) if e.first["epoch"] == item["epoch"]
-        ]
-    if times and record.list_losses(note.node, *sorted((times[-1], note.latest))):
-        return note.latest < times[-1] and not record.is_erased(note.node, note.latest, times[-1])
-    return note.earliest < entry.latest
-
-
-@functools.cache
-def index_placeholders(record):
-    """Returns the gap and elsewhere entries by the note that they stand for."""
-    placeholders = defaultdict(list)
-    for entry in record.entries:
-        if entry.first["kind"] in ("gap", "elsewhere"):
-            for note in record.streams[entry.first["sender"], entry.first["destination"]]:
-                if is_covered(record, entry, note):
-                    placeholders[note].append(entry)
-    return dict(placeholders)
 
 
 @functools.cache
@@ -124,6 +92,8 @@ def find_unmarked_reordering(record):
     for note, entry in record.list_shown_notes():
         for earlier in list_predecessors(record, note):
             for late_entry in record.list_showings(earlier):
+                if not is_listed_before(entry, late_entry):
+                    continue
                 item = late_entry.first
                 is_marked = item["destination"] == record.facility and item.get("out_of_order")
                 if (
@@ -134,7 +104,6 @@ def find_unmarked_reordering(record):
                         is_successor(record, first, late_entry)
                         for first in record.list_showings(earlier)
                     )
-                    and is_listed_before(entry, late_entry)
                 ):
                     yield entry, late_entry
 

@@ -1,7 +1,7 @@
 """Promise 5: each state and age that a device reports is true."""
 
 from .order import may_address_earlier_incarnation
-from .record import may_have_expired
+from .record import get_attachment_state, may_have_expired
 
 
 def find_false_deliveries(record):
@@ -18,14 +18,14 @@ def find_false_confirmations(record):
     yield from record.list_note_versions(replication="single_member")
 
 
-def may_have_attachment(record, entry, index, time):
+def may_have_attachment(record, entry, name, time):
     """An attachment can arrive between a poll and a deletion, unless its node is isolated."""
     state = "pending"
     for earliest, latest, item in entry.list_versions():
         if earliest >= time:
             break
-        if item.get("attachments"):
-            state = item["attachments"][index]["state"]
+        if item["kind"] != "deleted":
+            state = get_attachment_state(item, name)
         elif state == "pending":
             fields = {"node": entry.node, "id": item["message_id"], "is_isolated": True}
             calls = record.list_events("delete_entry", status=204, **fields)
@@ -36,26 +36,27 @@ def may_have_attachment(record, entry, index, time):
     return False
 
 
-def is_probe_outdated(record, note, index, probe, time):
-    """Returns whether a poll between `time` and `probe` listed attachment `index` as incomplete."""
+def is_probe_outdated(record, note, name, probe, time):
+    """Returns whether a poll between `time` and `probe` listed attachment `name` as incomplete."""
     return any(
-        attachments[index]["state"] != "complete"
+        get_attachment_state(item, name) != "complete"
         for poll in record.polls[probe["node"]]
         if time < poll["start"] < probe["end"]
         for entry in record.list_showings(note)
         if entry.node == probe["node"]
-        if (attachments := entry.get_item(poll["end"]).get("attachments"))
+        if (item := entry.get_item(poll["end"])).get("attachments")
     )
 
 
-def list_probed_holders(record, note, index, attachment, time):
+def list_probed_holders(record, note, attachment, time):
     """Returns the members that returned all of `attachment` to a probe requested by `time`."""
     probes = record.list_events("probe", id=note.first["message_id"], digest=attachment["sha256"])
     receivers = record.list_receivers(note.first["destination"])
+    name = attachment["name"]
     nodes = {
         probe["node"]
         for probe in probes
-        if probe["start"] <= time and not is_probe_outdated(record, note, index, probe, time)
+        if probe["start"] <= time and not is_probe_outdated(record, note, name, probe, time)
     }
     return nodes.intersection(receivers) - {note.node}
 
@@ -69,12 +70,13 @@ def find_false_attachment_deliveries(record):
             if not showings:
                 continue
             time = max(time, min(entry.latest for entry in showings))
-        for index, attachment in enumerate(version.item.get("attachments", [])):
-            holders = {e.node for e in showings if may_have_attachment(record, e, index, time)}
-            holders |= list_probed_holders(record, note, index, attachment, version.latest)
+        for attachment in version.item.get("attachments", []):
+            name = attachment["name"]
+            holders = {e.node for e in showings if may_have_attachment(record, e, name, time)}
+            holders |= list_probed_holders(record, note, attachment, version.latest)
             required_count = 2 if version.item.get("replication") == "confirmed" else 1
             if attachment["state"] == "delivered" and len(holders) < required_count:
-                yield note, version.latest, attachment["name"]
+                yield note, version.latest, name
 
 
 def find_early_expiries(record):

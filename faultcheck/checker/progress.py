@@ -4,7 +4,7 @@ from itertools import pairwise
 from math import inf
 
 from ..recorder.topology import LINKS
-from .record import may_have_expired
+from .record import get_attachment_state, may_have_expired
 
 # Two linked members with no fault for this long have copied each other's notes.
 REPLICATION_TIMEOUT_S = 30
@@ -119,14 +119,14 @@ def find_unreplicated_notes(record):
                     yield note, states, record.list_showings(note)
 
 
-def has_lost_all_holders(record, note, index):
-    """Returns whether each member that had attachment `index` whole has lost its disk or left."""
+def has_lost_all_holders(record, note, name):
+    """Returns whether each member that had attachment `name` whole has lost its disk or left."""
     members = record.list_receivers(record.facility, is_final=True)
     return all(
         entry.node not in members or record.list_losses(entry.node, version.latest)
         for entry in record.list_showings(note)
         for version in entry.list_versions(kind="message")
-        if list_attachment_states(version.item)[index] == "complete"
+        if get_attachment_state(version.item, name) == "complete"
     )
 
 
@@ -145,18 +145,17 @@ def may_wait_past_expiry(note, entry):
     return may_have_expired(note, entry.latest) or has_late_fragment(note, entry)
 
 
-def may_stay_pending(record, note, entry, index):
+def may_stay_pending(record, note, entry, name):
     """Nobody can supply the attachment. A member then waits beyond the note's lifetime."""
     receivers = record.list_receivers(note.first["destination"], is_final=True)
     items = [entry.get_item() for entry in record.list_showings(note) if entry.node in receivers]
-    if any(
-        "attachments" in item and "content_path" in item["attachments"][index] for item in items
-    ):
+    attachments = [attachment for item in items for attachment in item.get("attachments", [])]
+    if any(a["name"] == name and "content_path" in a for a in attachments):
         return False
     # Both disks of a second receipt are lost. Another rule checks that they had the attachment.
     for version in note.list_versions(replication="confirmed"):
-        if list_attachment_states(version.item)[index] == "delivered":
-            return has_lost_all_holders(record, note, index)
+        if get_attachment_state(version.item, name) == "delivered":
+            return has_lost_all_holders(record, note, name)
     if may_have_expired(note, record.events["poll"][-1]["end"]):
         is_shared = note.first["destination"] == record.facility
         return is_shared and may_wait_past_expiry(note, entry)
@@ -167,11 +166,12 @@ def find_pending_attachments(record):
     enrolled = list_enrolled_nodes(record)
     for note, entry in record.list_shown_notes():
         receivers = record.list_receivers(note.first["destination"], is_final=True)
-        if entry.node in receivers and entry.node in enrolled:
-            for index, attachment in enumerate(entry.get_item().get("attachments", [])):
-                is_pending = attachment["state"] == "pending"
-                if is_pending and not may_stay_pending(record, note, entry, index):
-                    yield note, entry, index
+        is_continued = "accepted_as" in entry.get_item()
+        if entry.node in receivers and entry.node in enrolled and not is_continued:
+            for attachment in entry.get_item().get("attachments", []):
+                name, is_pending = attachment["name"], attachment["state"] == "pending"
+                if is_pending and not may_stay_pending(record, note, entry, name):
+                    yield note, entry, name
 
 
 def find_open_requests(record):
@@ -184,8 +184,11 @@ def find_open_requests(record):
 
 
 def find_missing_alerts(record):
-    """Each alert addresses every device."""
+    """Each alert addresses every device. `find_wrong_cuts` checks those that a cut excludes."""
     for call in record.list_events("alert", status=201):
+        cuts = record.list_events("cut", node=call["node"])
+        if cuts and call["request"]["text"] not in cuts[-1]["labels"]:
+            continue
         for node in list_enrolled_nodes(record):
             alert = record.timelines["alerts"].get((node, call["answer"]["alert_id"]))
             is_listed = alert and alert.get_item().get("text") == call["request"]["text"]

@@ -1,12 +1,13 @@
 """Indexes the events of a run. Notes and inbox entries are timelines."""
 
+import hashlib
 from collections import defaultdict
 from math import inf
 
 from .timeline import Timeline, Version
 
 NO_ANSWER = 0
-VIEWS = ("inbox", "outbox", "files", "alerts", "feed")
+VIEWS = ("inbox", "outbox", "files", "alerts", "feed", "roster")
 
 
 class Record:
@@ -39,7 +40,11 @@ class Record:
             for note, version in self.list_note_versions(state="cancelled")[::-1]
         } | {self.notes.get(c["id"]): c["end"] for c in self.list_events("cancel", status=200)}
         self.streams = defaultdict(list)
+        # The notes that send each referral onward, by its id.
+        self.onward_notes = defaultdict(list)
         for note in self.notes.values():
+            if note.first.get("onward") == "referral":
+                self.onward_notes[note.first["in_reply_to"]].append(note)
             self.streams[note.node, note.first["destination"]].append(note)
             self.narrow_save_time(note)
 
@@ -51,23 +56,51 @@ class Record:
             for key, item in poll[view].items():
                 if view == "inbox" and not item and poll.get("is_locked"):
                     item = self.infer_tombstone(self.timelines[view][node, key], poll["end"])
+                if view == "inbox" and item and item["kind"] == "gap" and "accepted_as" in item:
+                    item = self.infer_accepted_entry(poll, key, item)
                 version = Version(earliest, poll["end"], item)
                 if (node, key) in self.timelines[view]:
                     self.timelines[view][node, key].versions.append(version)
                 else:
                     self.timelines[view][node, key] = Timeline(node, version)
 
+    def infer_accepted_entry(self, poll, key, gap):
+        """An entry that was a message reads as a gap once its note is accepted and listed again.
+
+        Returns it as a quarantined entry, or `gap` if no listed entry continues it.
+        """
+        timeline = self.timelines["inbox"].get((poll["node"], key))
+        items = [e.get_item() for (n, _), e in self.timelines["inbox"].items() if n == poll["node"]]
+        items += filter(None, poll["inbox"].values())
+        successors = [item for item in items if item.get("index") == gap["accepted_as"]]
+        if not successors or successors[-1].get("accepted_from") != gap["index"]:
+            return gap
+        note = timeline.list_versions()[-1].item if timeline else successors[-1]
+        fields = {name: gap[name] for name in ("index", "accepted_as", "sender_status")}
+        return note | fields | {"kind": "quarantined"}
+
     def infer_tombstone(self, entry, time):
         """The export of a locked handset omits deleted entries."""
         if self.is_erased(entry.node, entry.latest, time):
             return None
         names = entry.get_item().keys() - {"digest", "attachments", "retracted_by", "disputed_by"}
-        return {name: entry.get_item()[name] for name in names} | {"kind": "deleted"}
+        item = {name: entry.get_item()[name] for name in names} | {"kind": "deleted"}
+        if "status" in item:
+            statements = [
+                {name: statement[name] for name in statement.keys() - {"instructions"}}
+                for statement in item["status"]["statements"]
+            ]
+            item["status"] = item["status"] | {"statements": statements}
+        return item
+
+    def list_send_calls(self, note):
+        """An onward note has the digest of a referral that another device sent."""
+        return [] if "onward" in note.first else self.sends.get(note.first.get("digest"), [])
 
     def narrow_save_time(self, note):
         calls = [
             call
-            for call in self.sends.get(note.first.get("digest"), [])
+            for call in self.list_send_calls(note)
             if call["start"] < note.latest and call["end"] > note.earliest
         ]
         if calls:
@@ -97,7 +130,11 @@ class Record:
         if not losses or losses[-1]["counter"] != "restored":
             return False
         polls = [p for p in self.polls[node] if losses[-1]["end"] < p["start"] <= version.earliest]
-        is_fenced = len({poll["incarnation"] for poll in polls}) > 1
+        # A poll reads the incarnation last, so an entry can precede the fence that it reports.
+        incarnations = [poll["incarnation"] for poll in polls]
+        if len(polls) > 1 and polls[-1]["start"] == version.earliest:
+            incarnations[-1] = version.first.get("device_incarnation", incarnations[-1])
+        is_fenced = len(set(incarnations)) > 1
         return not is_fenced and self.is_erased(node, written_time, version.latest)
 
     def get_roster_time(self, kind, node):
@@ -153,11 +190,48 @@ class Record:
         calls = self.list_events(operation, id=message_id)
         return [c for c in calls if c["status"] in (200, NO_ANSWER) and c["start"] < time]
 
+    def list_onward_ids(self, referral_id):
+        """Returns the ids of the notes that send the referral onward, over any number of hops."""
+        ids = [note.first["message_id"] for note in self.onward_notes.get(referral_id, [])]
+        return ids + [later_id for key in ids for later_id in self.list_onward_ids(key)]
+
+    def list_onward_calls(self, referral_id, time=inf):
+        """Returns the calls that may have sent the referral onward by `time`."""
+        calls = self.list_events("send_onward", id=referral_id)
+        return [c for c in calls if c["status"] in (201, NO_ANSWER) and c["start"] < time]
+
+    def may_be_retracted(self, message_id, time=inf):
+        """A device retracts its onward note by itself, once that note's referral is retracted."""
+        item = self.notes[message_id].first if message_id in self.notes else {}
+        return bool(self.list_effective_calls("retract", message_id, time)) or (
+            item.get("onward") == "referral" and self.may_be_retracted(item["in_reply_to"], time)
+        )
+
+    def list_versions_of(self, message_id):
+        """Returns the ids of the notes that corrections connect with `message_id`."""
+        links = [{key, note.first.get("corrects")} for key, note in self.notes.items()]
+        links = [link for link in links if None not in link]
+        version_ids = {message_id}
+        while any(link & version_ids and link - version_ids for link in links):
+            version_ids.update(*(link for link in links if link & version_ids))
+        return version_ids
+
     def may_be_deleted(self, operation, message_id, time=inf):
         calls = self.list_events(operation, id=message_id)
         return any(
             call["status"] in (NO_ANSWER, 204, 507) and call["start"] < time for call in calls
         )
+
+
+def compute_comment_digest(call):
+    """Returns None for a `send_onward` call with no comment."""
+    comment = call["request"].get("comment")
+    return comment and hashlib.sha256(comment.encode()).hexdigest()
+
+
+def get_attachment_state(item, name):
+    """An onward note lists an attachment only once its sender has added that."""
+    return next((a["state"] for a in item.get("attachments", []) if a["name"] == name), "pending")
 
 
 def may_have_expired(note, time):

@@ -1,8 +1,10 @@
 """A revoked handset's notes wait for a person, and its own are locked. No other's do."""
 
+import functools
 from itertools import pairwise
 from math import inf
 
+from .placeholders import index_placeholders
 from .record import may_have_expired
 
 SENDER_STATUSES = {"revoke": "revoked", "retire": "retired"}
@@ -18,21 +20,85 @@ def list_final_notes(record):
     }
 
 
+def may_be_held_in_backup(record, node, note, time):
+    """A backup that is restored without its counter fences at once, with the notes that it held."""
+    if all(e["counter"] == "restored" for e in record.list_losses(node, end=time, kind="restore")):
+        return False
+    (backup,) = record.list_events("disk", node=node, kind="backup")
+    held_ids = {
+        key for image in record.list_events("image", node=node) for key in image["held_ids"]
+    }
+    # A note that was readdressed after an earlier loss is stored under an id that no listing names.
+    may_be_readdressed = held_ids - record.notes.keys() and record.list_losses(
+        node, 0, backup["end"]
+    )
+    return (
+        note.earliest < backup["end"]
+        and bool(note.first["message_id"] in held_ids or may_be_readdressed)
+        and not is_listed(record.list_showings(note), node, backup["end"])
+    )
+
+
+def is_listed(entries, node, time):
+    return any(entry.node == node and entry.get_item(time) for entry in entries)
+
+
+@functools.cache
+def list_late_fences(record, node):
+    """Returns the pairs of polls between which `node` fenced with no disk loss, as an image does.
+
+    `find_wrong_fences` checks that each has a cause.
+    """
+    return [
+        (previous, poll)
+        for previous, poll in pairwise(record.polls[node])
+        if poll["incarnation"] > previous["incarnation"]
+        and not record.list_losses(node, previous["end"], poll["end"])
+    ]
+
+
+def list_awaited_notes(record, note):
+    """Returns the earlier notes of the stream that the sender had, uncancelled, at its saving."""
+    stream = record.streams[note.node, note.first["destination"]]
+
+    def is_stored(time):
+        return time < note.latest and not record.is_erased(note.node, time, note.latest)
+
+    return [
+        earlier
+        for earlier in stream[: stream.index(note)]
+        if not record.is_erased(note.node, earlier.latest, note.latest)
+        and not is_stored(record.cancellation_times.get(earlier, inf))
+    ]
+
+
+def may_be_held_at_late_fence(record, node, note, time):
+    """Before such a fence, `node` had no entry for `note`, nor for one of its predecessors."""
+    placeholders = index_placeholders(record)
+    return any(
+        poll["end"] <= time
+        and note.earliest < poll["end"]
+        and not is_listed(record.list_showings(note), node, previous["end"])
+        and not all(
+            is_listed(record.list_showings(n) + placeholders.get(n, []), node, previous["end"])
+            for n in list_awaited_notes(record, note)
+        )
+        for previous, poll in list_late_fences(record, node)
+    )
+
+
 def may_be_restored(record, note, time):
-    """Returns whether, by `time`, a receiver's backup may have held `note` back at its fence."""
+    """Returns whether, by `time`, a receiver may have fenced while it held `note` back."""
     if not note:
         return False
     # A member waits for another copy until the note has expired.
     if note.first["destination"] == record.facility and not may_have_expired(note, time):
         return False
-    for member in record.list_receivers(note.first["destination"]):
-        if record.list_losses(member, end=time, kind="restore"):
-            (backup,) = record.list_events("disk", node=member, kind="backup")
-            entries = [entry for entry in record.list_showings(note) if entry.node == member]
-            has_entry = any(entry.get_item(backup["end"]) for entry in entries)
-            if note.earliest < backup["end"] and not has_entry:
-                return True
-    return False
+    return any(
+        may_be_held_in_backup(record, node, note, time)
+        or may_be_held_at_late_fence(record, node, note, time)
+        for node in record.list_receivers(note.first["destination"])
+    )
 
 
 def may_be_suspect(record, node, version):
@@ -55,9 +121,12 @@ def find_wrong_quarantines(record):
 def may_be_handled(record, message_id, time):
     """Returns whether a node may have marked, answered or forwarded the unquarantined note."""
     calls = record.list_effective_calls("mark", message_id, time)
+    # Each state but `handled` marks the note as read.
+    statements = record.list_effective_calls("set_status", message_id, time)
+    calls += [call for call in statements if call["request"]["state"] != "handled"]
     calls = [call for call in calls if (call["answer"] or {}).get("kind") != "quarantined"]
     calls += [c for c in record.events["send"] if c["request"].get("in_reply_to") == message_id]
-    calls += record.posts[message_id]
+    calls += record.posts[message_id] + record.list_onward_calls(message_id, time)
     for call in calls:
         start = call.get("start", call["end"])
         items = [e.get_item(start) for e in record.showings[message_id] if e.node == call["node"]]
@@ -93,7 +162,7 @@ def find_wrong_disputes(record):
             if (
                 (is_applied and not has_call("accept_retraction"))
                 or ("rejected_retraction" in item and not has_call("reject_retraction"))
-                or ("disputed_by" in item and not has_call("retract"))
+                or ("disputed_by" in item and not record.may_be_retracted(item["message_id"], time))
                 or ("disputed_by" in item and not may_be_suspect(record, entry.node, version))
             ):
                 yield entry, time

@@ -14,7 +14,7 @@ def main():
     parser.add_argument("--launcher", type=Path, default="cli/target/vikela/bin/vikela")
     parser.add_argument("--old-launcher", type=Path, help="of release 0.5.0, on which nodes start")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--first-port", type=int, default=28000, help="of 95 on loopback")
+    parser.add_argument("--first-port", type=int, default=28000, help="of 118 on loopback")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.output_directory.mkdir(parents=True)

@@ -21,6 +21,7 @@ class Client:
         self.log = cluster.log
         self.feed = ChangeFeed(self.read_json)
         self.views = {"inbox": {}, "outbox": {}, "files": {}, "alerts": {}, "feed": {}}
+        self.views["roster"] = {}
         # The state of the locked handset at its last export, and the exported inbox and outbox.
         self.last_export = None, None
         self.change_time = 0
@@ -85,7 +86,7 @@ class Client:
         try:
             self.cluster.run_command(
                 *("inbox", "-d", self.node.data_directory, "--export", archive_file),
-                *("--program-key", "program/program.key"),
+                *("--program-key", self.cluster.backup_directory / "program.key"),
             )
         except subprocess.CalledProcessError as error:
             raise ConnectionError(f"the export exited with status {error.returncode}") from error
@@ -96,9 +97,15 @@ class Client:
     def poll_node(self):
         """Records each changed item, or null for a removed one. Returns False if a call fails."""
         with self.poll_lock:
-            start = self.log.get_time()
+            start, network, name = self.log.get_time(), self.cluster.network, self.node.name
+            traffic = {
+                "sent_bytes": network.sent_byte_counts[name],
+                "received_bytes": network.received_byte_counts[name],
+            }
             try:
                 status = self.read_json("/v1/status")
+                # A change that the roster lists was in force during the other listings.
+                roster = self.read_json("/v1/roster")
                 inbox, outbox, poll_fields = (
                     self.read_locked_notes(status["epoch"])
                     if status.get("notes_locked")
@@ -115,13 +122,17 @@ class Client:
                 "files": {item["sha256"]: item for item in files},
                 "alerts": {item["alert_id"]: item for item in alerts},
                 "feed": self.feed.notes,
+                "roster": {item["device_id"]: item for item in roster["devices"]},
             }
             fields = {name: find_changes(self.views[name], views[name]) for name in views}
             if any(fields.values()):
                 self.change_time = start
             fields |= {name: status[name] for name in ("incarnation", "epoch", "roster_current")}
+            fields["roster_digest"] = status.get("roster_digest")
             fields["commit_count"] = status["storage"]["commit_count"]
             fields |= poll_fields | {"feed_restart_count": self.feed.restart_count}
+            if status.get("uplink", {}).get("billed"):
+                fields["billed"] = traffic | {"used_bytes": status["uplink"]["used_bytes"]}
             self.log.append_event("poll", node=self.node.name, start=start, **fields)
             self.cluster.prober.request_probes(fields["outbox"].values(), start)
             self.views = views

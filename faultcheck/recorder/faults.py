@@ -3,24 +3,14 @@
 import contextlib
 import errno
 import os
-import re
 import shutil
 import threading
 import time
 
 from .node import wait_until
-from .topology import DEVICES, DIRECTED_LINKS, PUBLISHER
+from .topology import DEVICES, DIRECTED_UPLINKS, list_links
 
 MAX_FILLER_DRAFT_COUNT = 1000
-# A roster entry's field 4: its key, then milliseconds since 1970 in 8 bytes.
-SIGNING_DATE_PATTERN = re.compile(rb"\x11(?=(.{8}))", re.DOTALL)
-
-
-def read_signing_date(roster, start_ms, end_ms):
-    """Returns the only signing date in `roster` between `start_ms` and `end_ms`, or raises."""
-    dates_ms = {int.from_bytes(value, "big") for value in SIGNING_DATE_PATTERN.findall(roster)}
-    (signing_ms,) = (date_ms for date_ms in dates_ms if start_ms <= date_ms <= end_ms)
-    return signing_ms
 
 
 class FaultInjector:
@@ -29,7 +19,6 @@ class FaultInjector:
         self.nodes = cluster.nodes
         self.log = cluster.log
         self.node_locks = {name: threading.RLock() for name in DEVICES}
-        self.roster_lock = threading.Lock()
 
     @contextlib.contextmanager
     def record_fault(self, kind, names, is_exclusive=True):
@@ -45,6 +34,15 @@ class FaultInjector:
         with self.record_fault(kind, links, is_exclusive=False):
             with self.cluster.network.impair_links(kind, links):
                 time.sleep(duration_s)
+
+    def end_signal(self, name, duration_s):
+        """The node sees its network go, and its hubs see nothing."""
+        links = [link for link in DIRECTED_UPLINKS if name in link]
+        with self.record_fault("no_signal", [name]):
+            with self.cluster.network.impair_links("dropped", links):
+                self.nodes[name].network_file.unlink()
+                time.sleep(duration_s)
+                self.nodes[name].network_file.touch()
 
     def stop_webhook(self, duration_s):
         with self.record_fault("webhook_outage", [], is_exclusive=False):
@@ -116,9 +114,8 @@ class FaultInjector:
     def change_disk(self, kind, name, counter="kept"):
         """Isolates and polls the node first, so the record has all that its disk told others."""
         client, node = self.cluster.clients[name], self.nodes[name]
-        links = [link for link in DIRECTED_LINKS if name in link]
         with self.record_fault(kind, [name]), client.request_lock, client.poll_lock:
-            with self.cluster.network.impair_links("cut", links):
+            with self.cluster.network.impair_links("cut", list_links(name)):
                 client.wait_for_poll()
                 if kind != "backup":
                     self.cluster.prober.probe_disk(name)
@@ -149,46 +146,3 @@ class FaultInjector:
                 shutil.rmtree(node.counter_directory)
             if counter == "restored":
                 shutil.copytree(backup / "counter", node.counter_directory)
-
-    def change_roster(self, kind, name, command):
-        if kind in ("revoke", "retire", "replace"):
-            # The rules for these differ between the releases.
-            wait_until(lambda: not self.cluster.list_old_nodes(), "each node is upgraded")
-        with self.roster_lock:
-            start, start_ms = self.log.get_time(), time.time() * 1000
-            self.cluster.run_command("program", *command.split())
-            fields = {"kind": kind, "node": name, "end": start}
-            if kind == "revoke":
-                signing_ms = read_signing_date(self.read_roster(), start_ms, time.time() * 1000)
-                fields["signing_time"] = start + (signing_ms - start_ms) / 1000
-            self.log.append_event("roster", **fields)
-
-    def read_roster(self):
-        return (self.cluster.directory / "program" / "roster.bin").read_bytes()
-
-    def push_roster(self):
-        roster = self.read_roster()
-        client = self.cluster.clients[PUBLISHER]
-        wait_until(
-            lambda: client.send_request("push", "PUT", "/v1/roster", roster)[0] == 200,
-            f"{PUBLISHER} accepts the roster",
-        )
-
-    def edit_device(self, kind, name, command):
-        self.change_roster(kind, name, command)
-        self.push_roster()
-
-    def enroll_device(self, name, village):
-        with self.record_fault("enroll", [name]):
-            self.change_roster("enroll", name, f"enroll program {name} --village {village}")
-            self.cluster.install_directory(name, name)
-            self.cluster.start_node(name)
-        self.push_roster()
-
-    def replace_device(self, name):
-        self.change_roster("replace", name, f"enroll program {name} --replace")
-        with self.change_disk("replace", name, "lost") as node:
-            for directory in (node.data_directory, node.counter_directory, node.home / "keys"):
-                shutil.rmtree(directory)
-            self.cluster.install_directory(name, f"{name}@2")
-        self.push_roster()

@@ -7,17 +7,29 @@ import numpy
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 MARKER_PATTERN = re.compile(rb"#[0-9a-z]{7}")
+MARKER_RUN_BYTES = 512
 NONCE_BYTES = 12
 BLOCK_BYTES = 16
 # The plaintext block that a scan decrypts. It lies behind a row's header.
 BLOCK_INDEX = 8
 GCM_FIRST_COUNTER = 2
 BATCH_SIZE = 1 << 15
+WORDS = """
+    fever cough malaria referred child mother homa kikohozi mtoto ujauzito fièvre ትኩሳት 38.5°C 🚑
+    <age>4</age> <result>positive</result> <data <!-- &amp; ]]> </meta> "dose": 2x250mg
+""".split()
 
 
 def create_body(random, size_bytes):
     marker = b"#" + bytes(random.choices(b"0123456789abcdefghijklmnopqrstuvwxyz", k=7))
-    return (marker * 64 + random.randbytes(size_bytes))[:size_bytes]
+    return (marker * (MARKER_RUN_BYTES // len(marker)) + random.randbytes(size_bytes))[:size_bytes]
+
+
+def create_text_body(random, size_bytes):
+    """Returns compressible text, which may follow binary data, and may end inside a character."""
+    head = create_body(random, MARKER_RUN_BYTES + random.choice([0, 0, 0, 1, 300]))
+    words = random.choices([*WORDS, "\r\n", str(random.getrandbits(40))], k=size_bytes // 2)
+    return (head + " ".join(words).encode())[:size_bytes]
 
 
 def read_marker(content):

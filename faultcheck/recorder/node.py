@@ -11,11 +11,23 @@ import time
 import uuid
 from pathlib import Path
 
+from .channel import create_option
 from .network import HOST
-from .topology import COPY_LIMIT, list_neighbors
+from .topology import (
+    BILLED_WORKER,
+    CHANNEL,
+    COPY_LIMIT,
+    DEVICES_WITH_SIGNAL,
+    HUBS,
+    REMOTE_WORKERS,
+    STATIONS,
+    get_proxy_address,
+    list_neighbors,
+)
 
 TIMEOUT_S = 120
 NO_ANSWER = 0
+BILLED_OPTIONS = ["--listening=always-on", "--energy-budget=1000000", "--billed-network"]
 BOOT_SCRIPT = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
 
 
@@ -31,11 +43,13 @@ class Node:
     def __init__(self, name, launcher, output_directory, ports):
         self.name = name
         self.launcher = launcher
+        self.new_launcher = launcher
         self.ports = ports
         self.home = output_directory / "nodes" / name
         self.disk = self.home / "disk"
         self.data_directory = self.disk / "data"
         self.counter_directory = self.home / "counter"
+        self.network_file = self.home / "network"
         self.process = None
         self.pause_count = 0
         # Held while the process or the disk changes, and during a snapshot.
@@ -44,6 +58,15 @@ class Node:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", self.disk], check=True)
         self.change_boot_id()
         self.set_clock_offset(0)
+        self.write_hosts_file()
+        self.network_file.touch()
+
+    def write_hosts_file(self):
+        """A device with no signal cannot resolve a hub's name."""
+        lines = [f"{HOST} localhost\n"]
+        if self.name in DEVICES_WITH_SIGNAL:
+            lines += [f"{get_proxy_address(self.name)} {hub}.test\n" for hub in HUBS]
+        (self.home / "hosts").write_text("".join(lines))
 
     def change_boot_id(self):
         (self.home / "boot_id").write_text(f"{uuid.uuid4()}\n")
@@ -54,7 +77,8 @@ class Node:
 
     def start_process(self):
         environment = os.environ | {
-            "JAVA_OPTS": f"-Xmx64m -XX:TieredStopAtLevel=1 -Djava.io.tmpdir={self.home}",
+            "JAVA_OPTS": f"-Xmx64m -XX:TieredStopAtLevel=1 -Djava.io.tmpdir={self.home}"
+            f" -Djdk.net.hosts.file={self.home / 'hosts'}",
             "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
             "FAKETIME_TIMESTAMP_FILE": str(self.home / "offset"),
             "FAKETIME_CACHE_DURATION": "1",
@@ -72,7 +96,11 @@ class Node:
             f"--copy-limit={COPY_LIMIT}",
             f"--routine-spend={COPY_LIMIT - 2}",
             *(f"--peer={HOST}:{self.ports[self.name, peer]}" for peer in list_neighbors(self.name)),
+            *(BILLED_OPTIONS if self.name == BILLED_WORKER else []),
+            *([f"--network-file={self.network_file}"] if self.name in REMOTE_WORKERS else []),
         ]
+        if self.name in STATIONS and self.launcher == self.new_launcher:
+            command.append(create_option(self.ports[self.name, CHANNEL]))
         with self.lock, open(self.home / "node.log", "a") as log:
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
         wait_until(lambda: self.call_api("GET", "/v1/status")[0] == 200, f"{self.name} answers")

@@ -42,6 +42,7 @@ def inspect_disk(cluster, directory):
         "tokens": tokens,
         "headers": {c["message_id"]: c["header"] for c in holdings["messages"] if "header" in c},
         "titles": [title["sha256"] for title in holdings["files"] if title["complete"]],
+        "custody": [title["sha256"] for title in holdings["files"] if title["custody"]],
         "markers": sorted(scan_markers(content, key_file.read_bytes())),
     }
 
@@ -56,5 +57,7 @@ def record_snapshot(cluster, snapshot_time, directory):
 def record_images(cluster):
     for name, node in cluster.nodes.items():
         if (node.home / "backup").exists():
-            tokens = inspect_disk(cluster, node.home / "backup")["tokens"]
-            cluster.log.append_event("image", node=name, tokens=tokens)
+            disk = inspect_disk(cluster, node.home / "backup")
+            # `inspect` prints no header for a note that is held back.
+            held_ids = sorted(disk["tokens"].keys() - disk["headers"].keys())
+            cluster.log.append_event("image", node=name, tokens=disk["tokens"], held_ids=held_ids)

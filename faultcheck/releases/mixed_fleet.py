@@ -8,17 +8,20 @@ import argparse
 import hashlib
 import itertools
 import random
+import shutil
 import sys
 import tempfile
 import traceback
 from pathlib import Path
 
-from .programme import Programme, wait_until
+from .programme import Programme, encode_base64, wait_until
 
 AGES = ("old", "new")
 ROLES = ("worker", "carrier", "clinic", "nurse", "stolen", "editor")
 FACILITY = "maseno"
 PHOTO = random.Random(1).randbytes(20_000)
+# A sender compresses it for a destination that can read that.
+REFERRAL = "Fever of 39.5 °C and a cough for three days. Homa na kikohozi. " * 30
 
 
 def require(condition, description):
@@ -49,20 +52,20 @@ class MixedFleet:
         """Returns each check with its arguments. The last ones change the fleet for good."""
         checks = [(self.check_direct_notes,)]
         checks += [(self.check_carried_notes, age) for age in AGES]
+        checks += [(self.check_carried_status, age) for age in AGES]
+        checks += [(self.check_statuses_of_old_nodes,)]
         checks += [(self.check_carried_titles, *ages) for ages in itertools.product(AGES, AGES)]
         checks += [(self.check_retraction_at_other_member, age) for age in AGES]
+        checks += [(self.check_onward_referral, age) for age in AGES]
         checks += [(self.check_key_rotation,), (self.check_cut,)]
         checks += [(self.check_revocation, age) for age in AGES]
+        checks += [(self.check_other_laptops,), (self.check_districts,)]
         return checks + [(self.check_upgrade,)]
 
     def check_direct_notes(self):
         with self.connect_nodes(*self.workers.values(), *self.clinics.values()):
             for worker, clinic in itertools.product(self.workers.values(), self.clinics.values()):
-                message_ids = self.send_referrals(worker, clinic.device_id)
-                self.verify_referrals(clinic, message_ids)
-                self.verify_receipts(worker, message_ids)
-                reply = clinic.send_note(worker.device_id, "reply", in_reply_to=message_ids[0])
-                worker.wait_for_entry(reply, in_reply_to=message_ids[0])
+                self.exchange_notes(worker, clinic)
 
     def check_carried_notes(self, carrier_age):
         carrier = self.carriers[carrier_age]
@@ -89,6 +92,46 @@ class MixedFleet:
                 for message_id in sent_ids[worker, FACILITY]:
                     replication = worker.read_json(f"/v1/messages/{message_id}")["replication"]
                     require(replication == "pending", f"one member's note is {replication}")
+
+    def check_carried_status(self, carrier_age):
+        worker, clinic = self.workers["new"], self.clinics["new"]
+        carrier = self.carriers[carrier_age]
+        with self.connect_nodes(worker, clinic):
+            message_id = worker.send_note(clinic.device_id, REFERRAL)
+            wait_for_state(worker, f"/v1/messages/{message_id}", "unseen")
+        with self.connect_nodes(clinic, carrier):
+            set_status(clinic, message_id, "completed", instructions=REFERRAL[:999])
+            # The worker is in range of the carrier alone.
+            worker.start_process([carrier])
+            try:
+                status = wait_for_state(worker, f"/v1/messages/{message_id}", "completed")
+            finally:
+                worker.stop_process()
+            instructions = status["statements"][-1]["instructions"]
+            require(instructions == REFERRAL[:999].strip(), f"the instructions are {instructions}")
+            require(not carrier.find_entry(message_id), "the carrier lists no entry")
+
+    def check_statuses_of_old_nodes(self):
+        """An old node gives and gets no status, but an old member's mark counts as handling."""
+        new_worker, old_worker = self.workers["new"], self.workers["old"]
+        with self.connect_nodes(new_worker, old_worker, *self.clinics.values()):
+            message_id = new_worker.send_note(self.clinics["old"].device_id, REFERRAL)
+            self.verify_receipts(new_worker, [message_id])
+            note = new_worker.read_json(f"/v1/messages/{message_id}")
+            require("status" not in note, f"{note} has no status")
+            message_id = old_worker.send_note(self.clinics["new"].device_id, REFERRAL)
+            set_status(self.clinics["new"], message_id, "arrived")
+            expected_count = len(old_worker.list_inbox()) + 1
+            old_worker.wait_for_entry(self.clinics["new"].send_note(old_worker.device_id, REFERRAL))
+            require(len(old_worker.list_inbox()) == expected_count, "a status makes no entry")
+        with self.connect_nodes(new_worker, self.nurses["old"]):
+            message_id = new_worker.send_note(FACILITY, REFERRAL)
+            index = self.nurses["old"].wait_for_entry(message_id)["index"]
+            self.nurses["old"].call_api("PATCH", f"/v1/inbox/{index}", {"read": True})
+        with self.connect_nodes(new_worker, *self.nurses.values()):
+            wait_for_state(new_worker, f"/v1/messages/{message_id}", "handled")
+            set_status(self.nurses["new"], message_id, "accepted")
+            wait_for_state(new_worker, f"/v1/messages/{message_id}", "accepted")
 
     def check_carried_titles(self, publisher_age, carrier_age):
         """Covers an update of the app, an alert and the withdrawal of both."""
@@ -130,6 +173,27 @@ class MixedFleet:
             for message_id, retraction_id in retraction_ids.items():
                 first.wait_for_entry(message_id, retracted_by=retraction_id)
 
+    def check_onward_referral(self, hospital_age):
+        """A hospital of either age reads an old worker's referral, and gets its retraction."""
+        worker, nurse = self.workers["old"], self.nurses["new"]
+        hospital = self.clinics[hospital_age]
+        with self.connect_nodes(worker, nurse, self.nurses["old"], hospital):
+            referral_id = worker.send_note(FACILITY, "convulsions", PHOTO)
+            referral = nurse.wait_for_entry(referral_id)
+            request = {"destination": hospital.device_id}
+            saved = nurse.call_api("POST", f"/v1/inbox/{referral['index']}/onward", request)
+            copy = hospital.wait_for_entry(saved["message_id"], body_base64=referral["body_base64"])
+            require(worker.device_id in copy["author"], f"the author is {copy['author']}")
+            require(hospital_age == "old" or copy["origin"]["verified"], "the origin is verified")
+            path = f"/v1/inbox/{copy['index']}"
+            wait_until(
+                lambda: [file["state"] for file in hospital.read_json(path)["attachments"]]
+                == ["complete"],
+                "the hospital has the photo",
+            )
+            worker.retract_note(referral_id)
+            wait_until(lambda: "retracted_by" in hospital.read_json(path), "the copy is retracted")
+
     def check_key_rotation(self):
         """Members of both ages open notes for a key of the old laptop and one of the new."""
         first, visitor = self.clinics["new"], self.carriers["old"]
@@ -143,7 +207,7 @@ class MixedFleet:
                 self.programme.push_roster(first)
                 self.wait_for_roster(first, sent_ids)
                 for worker, message_ids in sent_ids.items():
-                    message_ids.append(worker.send_note(FACILITY, command))
+                    message_ids.append(worker.send_note(FACILITY, REFERRAL + command))
         for nurse in self.nurses.values():
             with self.connect_nodes(nurse, *sent_ids):
                 for message_id in itertools.chain(*sent_ids.values()):
@@ -203,6 +267,77 @@ class MixedFleet:
         with self.connect_nodes(self.clinics[laptop_age], stolen):
             stolen.wait_for_fields("/v1/status", revoked=True)
 
+    def check_other_laptops(self):
+        """An old clinic gets a fork's revocation, and every laptop's workers once countersigned."""
+        programme, clinic, root = self.programme, self.clinics["old"], self.programme.directory
+        programme.launcher = self.launchers["new"]
+        (root / "copy").mkdir()
+        for name in ("program.key", "roster.bin"):
+            shutil.copy(root / "program" / name, root / "copy")
+        programme.run_command("program", "laptop", "add", "program", "team", "--to=team")
+        programme.run_command("program", "revoke", "copy", self.carriers["old"].device_id)
+        workers = []
+        for laptop in ("program", "copy", "team"):
+            programme.run_command("program", "enroll", laptop, f"from-{laptop}")
+            workers.append(programme.create_node(f"from-{laptop}"))
+            (root / laptop / "devices" / f"from-{laptop}").rename(workers[-1].data_directory)
+        with self.connect_nodes(clinic, workers[0]):
+            self.exchange_notes(workers[0], clinic)
+        with self.connect_nodes(clinic, self.clinics["new"]):
+            programme.run_command("program", "merge", "program", "copy")
+            programme.run_command("program", "merge", "program", "team")
+            programme.push_roster(self.clinics["new"])
+            wait_until(
+                lambda: any(
+                    device["revoked"] and device["device_id"] == self.carriers["old"].device_id
+                    for device in clinic.read_json("/v1/roster")["devices"]
+                ),
+                "the old clinic has the copy's revocation",
+            )
+            programme.run_command("program", "countersign", "program")
+            programme.push_roster(self.clinics["new"])
+            self.wait_for_roster(self.clinics["new"], [clinic])
+        for worker in workers[1:]:
+            with self.connect_nodes(self.clinics["new"], worker):
+                self.wait_for_roster(self.clinics["new"], [worker])
+            with self.connect_nodes(clinic, worker):
+                self.exchange_notes(worker, clinic)
+
+    def check_districts(self):
+        """An old device gets its district's titles, and a new one elsewhere takes none of them."""
+        programme, publisher = self.programme, self.clinics["new"]
+        insider, outsider = self.workers["old"], self.workers["new"]
+        programme.launcher = self.launchers["new"]
+        for node, district in ((publisher, "Siaya"), (insider, "Siaya"), (outsider, "Busia")):
+            programme.run_command(
+                "program", "edit", "program", node.device_id, f"--district={district}"
+            )
+        with self.connect_nodes(publisher, insider, outsider):
+            programme.push_roster(publisher)
+            self.wait_for_roster(publisher, [insider, outsider])
+        with self.connect_nodes(publisher, insider):
+            # `check_cut` has published PHOTO, and another name of a national title is national.
+            content = random.Random("siaya").randbytes(len(PHOTO))
+            sha256 = publisher.publish_file("siaya.pdf", content)
+            alert = {"text": "from Siaya", "assigned_to": "everyone"}
+            alert_id = publisher.call_api("POST", "/v1/alerts", alert)["alert_id"]
+            require(
+                insider.fetch_file(sha256) == content, "the old device has its district's title"
+            )
+            wait_for_alert(insider, alert_id, "active")
+        with self.connect_nodes(insider, outsider):
+            wait_for_alert(outsider, alert_id, "active")
+            self.exchange_notes(outsider, insider)
+            names = [file.get("name") for file in outsider.read_json("/v1/files")["files"]]
+            require("siaya.pdf" not in names, f"{names} has no title of another district")
+
+    def exchange_notes(self, worker, clinic):
+        message_ids = self.send_referrals(worker, clinic.device_id)
+        self.verify_referrals(clinic, message_ids)
+        self.verify_receipts(worker, message_ids)
+        reply = clinic.send_note(worker.device_id, "reply", in_reply_to=message_ids[0])
+        worker.wait_for_entry(reply, in_reply_to=message_ids[0])
+
     def check_upgrade(self):
         """An upgraded node keeps its inbox and peers. The old release then leaves it alone."""
         clinic, worker = self.clinics["old"], self.workers["old"]
@@ -230,12 +365,17 @@ class MixedFleet:
 
     def send_referrals(self, sender, address):
         """Returns the ids of a note with a photo, a second note and its retraction."""
-        message_ids = [sender.send_note(address, "fever", PHOTO), sender.send_note(address, "burn")]
+        message_ids = [
+            sender.send_note(address, REFERRAL, PHOTO),
+            sender.send_note(address, "burn"),
+        ]
         return message_ids + [sender.retract_note(message_ids[1])]
 
     def verify_referrals(self, receiver, message_ids):
         receiver.wait_for_entry(message_ids[1], retracted_by=message_ids[2])
-        (photo,) = receiver.wait_for_entry(message_ids[0], kind="message")["attachments"]
+        body = encode_base64(REFERRAL.encode())
+        entry = receiver.wait_for_entry(message_ids[0], kind="message", body_base64=body)
+        (photo,) = entry["attachments"]
         require(receiver.read_json(photo["content_path"]) == PHOTO, "the photo is intact")
         listed_ids = [entry.get("message_id") for entry in receiver.list_inbox()]
         arrived_ids = [message_id for message_id in listed_ids if message_id in message_ids]
@@ -256,6 +396,21 @@ class MixedFleet:
 
 def get_other_age(age):
     return AGES[1 - AGES.index(age)]
+
+
+def set_status(node, message_id, state, **fields):
+    path = f"/v1/inbox/{node.wait_for_entry(message_id)['index']}/status"
+    node.call_api("POST", path, {"state": state} | fields)
+
+
+def wait_for_state(node, path, state):
+    """Returns the status of the note at `path` once it has `state`."""
+
+    def find_expected_status():
+        status = node.read_json(path).get("status", {})
+        return status.get("state") == state and status
+
+    return wait_until(find_expected_status, f"{path} of {node.name} is {state}")
 
 
 def wait_for_alert(node, alert_id, state):

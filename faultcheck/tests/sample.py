@@ -15,9 +15,9 @@ class Sample:
         self.incarnations = dict.fromkeys(NODES, 1)
         self.epochs = dict.fromkeys(NODES, 1)
         self.commit_counts = dict.fromkeys(NODES, 0)
-        self.add_event(
-            "begin", facility="ward", members=["m1", "m2"], copy_limit=3, forwarders=["b"]
-        )
+        roles = {"members": ["m1", "m2"], "forwarders": ["b"], "hubs": ["carrier"]}
+        roles |= {"radio_worker": "a", "duty_cycle": 0.1}
+        self.add_event("begin", facility="ward", copy_limit=3, budget_bytes=1_000_000, **roles)
         self.poll_nodes()
 
     def add_event(self, event_type, **fields):
@@ -43,12 +43,13 @@ class Sample:
             self.add_poll(node)
 
     def add_snapshot(self, **disks):
-        empty = {"tokens": {}, "headers": {}, "titles": [], "markers": []}
+        empty = {"tokens": {}, "headers": {}, "titles": [], "custody": [], "markers": []}
         self.add_event("snapshot", disks={node: empty | disks.get(node, {}) for node in NODES})
         self.poll_nodes()
 
-    def save_backup(self, node):
+    def save_backup(self, node, held_ids=()):
         self.add_event("disk", kind="backup", node=node, counter="kept")
+        self.add_event("image", node=node, tokens={}, held_ids=held_ids)
 
     def lose_disk(self, node, kind="wipe", counter="kept"):
         self.add_event("disk", kind=kind, node=node, counter=counter)

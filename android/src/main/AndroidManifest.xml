@@ -21,6 +21,7 @@
   <uses-permission android:name="android.permission.ACCESS_BACKGROUND_LOCATION"/>
   <uses-permission android:name="android.permission.ACCESS_NETWORK_STATE"/>
   <uses-permission android:name="android.permission.ACCESS_WIFI_STATE"/>
+  <uses-permission android:name="android.permission.CHANGE_NETWORK_STATE"/>
   <uses-permission android:name="android.permission.CHANGE_WIFI_MULTICAST_STATE"/>
   <uses-permission android:name="android.permission.CHANGE_WIFI_STATE"/>
   <uses-permission android:name="android.permission.INTERNET"/>
@@ -45,7 +46,7 @@
       android:dataExtractionRules="@xml/data_extraction"
       android:icon="@mipmap/launcher"
       android:label="@string/app_name"
-      android:manageSpaceActivity=".ui.StorageActivity"
+      android:manageSpaceActivity="org.vikela.android.ui.StorageActivity"
       android:networkSecurityConfig="@xml/network_security"
       android:supportsRtl="true"
       android:theme="@style/Vikela">

@@ -6,22 +6,30 @@
   </formats>
   <fileSets>
     <fileSet>
+      <directory>${project.build.directory}/manual</directory>
+      <outputDirectory>.</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>LICENSE</include>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>docs/**</include>
         <include>examples/**</include>
-        <include>journal/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>src/main/systemd</directory>
+      <outputDirectory>systemd</outputDirectory>
     </fileSet>
   </fileSets>
   <files>
     <file>
       <source>${project.build.directory}/vikela.bash</source>
       <outputDirectory>completion</outputDirectory>
+    </file>
+    <file>
+      <source>../runtime/src/main/resources/vikela-app/openapi.yaml</source>
+      <outputDirectory>docs</outputDirectory>
     </file>
   </files>
   <componentDescriptors>

@@ -6,6 +6,16 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>src/main/windows/vikela.cmd</source>
+      <outputDirectory>bin</outputDirectory>
+      <lineEnding>crlf</lineEnding>
+    </file>
+    <file>
+      <source>src/main/windows/vikela-node.cmd</source>
+      <outputDirectory>bin</outputDirectory>
+      <lineEnding>crlf</lineEnding>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
@@ -25,6 +35,7 @@
           <include>org/sqlite/native/Linux*/aarch64/*</include>
           <include>org/sqlite/native/Linux/arm*/*</include>
           <include>org/sqlite/native/Mac/*/*</include>
+          <include>org/sqlite/native/Windows/x86_64/*</include>
         </includes>
       </unpackOptions>
     </dependencySet>

@@ -50,13 +50,14 @@ def restart_feed(sample, kind):
     sample.add_poll("b", feed_restart_count=1)
 
 
-@check_rule(agreement.find_outdated_feeds, ("deleted", None), ("deleted", "0"), ("message", None))
+@check_rule(agreement.find_outdated_feeds, ("deleted", "enrolled"), ("deleted", "revoked"))
+@check_rule(agreement.find_outdated_feeds, ("message", "enrolled"), ("message", "revoked"))
 def revoke_without_feed(sample, values):
-    kind, retracted_id = values
+    kind, sender_status = values
     sample.send_note("1")
-    sample.show_note("b", "1", kind, retracts=retracted_id)
+    sample.show_note("b", "1", kind)
     sample.add_poll("b", feed={"1": sample.views["b"]["inbox"]["1/1"]})
-    sample.show_note("b", "1", kind, index=1, sender_status="revoked")
+    sample.show_note("b", "1", kind, index=1, sender_status=sender_status)
     sample.add_poll("b", is_feed_current=True)
 
 

@@ -21,6 +21,20 @@ def repeat_on_member(sample, wiped_node):
     sample.show_note("m1", "1")
 
 
+@check_rule(delivery.find_duplicates, (1, 1), (1, 2), (2, 1))
+def repeat_during_the_poll_of_a_fence(sample, values):
+    fenced_poll_count, entry_incarnation = values
+    sample.save_backup("b")
+    sample.send_note("1")
+    sample.show_note("b", "1")
+    (item,) = sample.views["b"]["inbox"].values()
+    sample.lose_disk("b", "restore", "restored")
+    sample.incarnations["b"] = 2
+    for _ in range(fenced_poll_count):
+        sample.add_poll("b")
+    sample.add_poll("b", inbox={"2/1": item | {"device_incarnation": entry_incarnation}})
+
+
 @check_rule(delivery.find_duplicates, ("restored", 1), ("restored", 2), ("kept", 2), ("lost", 2))
 def repeat_after_restore(sample, values):
     counter, incarnation = values
@@ -122,12 +136,43 @@ def read_attachment(sample, digest):
     ("send backup", "quarantined"),
     ("send backup", "message"),
     ("backup send", "quarantined"),
+    ("send empty_backup", "quarantined"),
 )
 def restore_held_back_note(sample, values):
     steps, kind = values
-    actions = {"send": lambda: sample.send_note("1"), "backup": lambda: sample.save_backup("b")}
+    actions = {
+        "send": lambda: sample.send_note("1"),
+        "backup": lambda: sample.save_backup("b", ["1"]),
+        "empty_backup": lambda: sample.save_backup("b"),
+    }
     for step in steps.split():
         actions[step]()
     sample.show_note("b", "1")
     sample.lose_disk("b", "restore")
     sample.show_note("b", "1", kind)
+
+
+@check_rule(delivery.find_duplicates, "restore accept", "restore", "accept restore")
+def accept_restored_copy(sample, steps):
+    actions = {
+        "restore": lambda: restore_held_back_note(sample, ("send backup", "quarantined")),
+        "accept": lambda: sample.add_call("accept", "b", 200, id="1"),
+    }
+    for step in steps.split():
+        actions[step]()
+    sample.show_note("b", "1", accepted_from=2)
+
+
+@check_rule(delivery.find_duplicates, (0, 2), (1, 2), (0, 3))
+def show_successor_between_two_pages(sample, values):
+    outdated_poll_count, successor_index = values
+    sample.send_note("1", "ward")
+    sample.show_note("m1", "1")
+    ((key, item),) = sample.views["m1"]["inbox"].items()
+    sample.add_event("roster", kind="revoke", node="a")
+    sample.add_call("accept", "m2", 200, id="1")
+    sample.show_note("m1", "1", accepted_from=1)
+    for _ in range(outdated_poll_count):
+        sample.add_poll("m1")
+    fields = {"kind": "quarantined", "accepted_as": successor_index}
+    sample.add_poll("m1", inbox={key: item | fields})

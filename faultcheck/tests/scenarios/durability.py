@@ -54,3 +54,19 @@ def change_incarnation(sample, values):
     kind, incarnation = values
     sample.add_event("disk", kind=kind, node="a", counter="kept")
     sample.add_poll("a", incarnation=incarnation)
+
+
+@check_rule(durability.find_wrong_fences, 0, 1)
+def restore_without_fence(sample, commit_count):
+    sample.save_backup("a")
+    sample.add_poll("a", commit_count=commit_count)
+    sample.add_event("disk", kind="restore", node="a", counter="kept")
+    sample.add_poll("a")
+
+
+@check_rule(durability.find_changed_entries, {}, {"accepted_from": 7}, {"index": 3})
+def list_accepted_entry_as_gap(sample, fields):
+    sample.send_note("1")
+    sample.show_note("b", "1")
+    sample.show_note("b", "1", **{"accepted_from": 1} | fields)
+    sample.show_note("b", "1", "gap", index=1, accepted_as=2)

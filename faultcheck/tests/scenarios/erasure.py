@@ -68,3 +68,20 @@ def delete_on_full_disk(sample, steps):
 def list_after_refused_deletion(sample, answer):
     sample.send_note("1")
     sample.add_call("delete_sent", "a", 507, id="1", answer=answer)
+
+
+@check_rule(erasure.find_unerased_notes, ("m1", []), ("m2", []), ("m1", ["#1"]))
+def carry_deleted_note(sample, values):
+    removed_member, markers = values
+    sample.send_note("1", "ward")
+    sample.add_call("delete_entry", "m1", 204, id="1")
+    sample.add_event("roster", kind="remove", node=removed_member)
+    sample.add_snapshot(m1={"tokens": {"1": 1}, "markers": markers})
+
+
+@check_rule(erasure.find_unerased_notes, {}, {"1": 1})
+def delete_own_note_after_removal(sample, tokens):
+    sample.add_event("roster", kind="remove", node="a")
+    sample.send_note("1", "ward")
+    sample.add_call("delete_sent", "a", 204, id="1")
+    sample.add_snapshot(a={"tokens": tokens})

@@ -45,3 +45,9 @@ def wipe_member(sample, values):
 def list_missing_attachment(sample, ttl_s):
     sample.send_note("1", ttl_s=ttl_s)
     sample.show_note("b", "1", attachments=[PHOTO | {"state": "missing"}])
+
+
+@check_rule(loss_warnings.find_missing_loss_warnings, {"retracted_by": "2"}, {})
+def retract_lost_note(sample, fields):
+    sample.send_note("1", "ward")
+    sample.report_state("1", "delivered", replication="unconfirmed", loss_suspected=False, **fields)

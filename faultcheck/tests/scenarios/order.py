@@ -1,4 +1,5 @@
 from faultcheck.checker import order
+from faultcheck.checker.placeholders import UNKNOWN_EPOCH
 
 from . import check_rule
 
@@ -65,3 +66,36 @@ def release_gap_after_restore(sample, counter):
     sample.show_note("b", "1")
     sample.lose_disk("b", "restore", counter)
     sample.show_note("b", "1", "gap")
+
+
+@check_rule(order.find_early_gaps, ("wipe", 9), ("wipe", 1), ("none", 9))
+def reuse_sequence_in_unpolled_epoch(sample, values):
+    loss, gap_epoch = values
+    sample.send_note("1")
+    sample.show_note("b", "1")
+    if loss == "wipe":
+        sample.lose_disk("a")
+    sample.show_note("b", "1", "gap", epoch=gap_epoch)
+
+
+@check_rule(order.find_unmarked_skips, UNKNOWN_EPOCH, 9)
+def skip_omitted_epoch_of_sender_restored_since(sample, entry_epoch):
+    sample.save_backup("a")
+    sample.send_note("1", "ward")
+    sample.send_note("2", "ward")
+    sample.show_note("m1", "1")
+    sample.lose_disk("a", "restore", "restored")
+    sample.show_note("m2", "1", "elsewhere", epoch=entry_epoch)
+    sample.show_note("m2", "2")
+
+
+@check_rule(order.find_false_elsewhere_entries, "1", "3")
+def reuse_sequence_of_omitted_epoch(sample, shown_id):
+    sample.save_backup("a")
+    sample.send_note("1", "ward")
+    sample.send_note("2", "ward")
+    sample.lose_disk("a", "restore", "restored")
+    sample.send_note("3", "ward", sequence=1, epoch=7)
+    sample.show_note("m1", shown_id)
+    sample.show_note("m2", "1", "elsewhere", epoch=UNKNOWN_EPOCH)
+    sample.show_note("m2", "2")

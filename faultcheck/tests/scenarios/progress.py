@@ -80,6 +80,12 @@ def send_alert(sample, missed_node):
         sample.add_poll(node, alerts={"1": {"text": "Cholera"}})
 
 
+@check_rule(progress.find_missing_alerts, [], ["Cholera"])
+def cut_missed_alert(sample, kept_labels):
+    send_alert(sample, "b")
+    sample.add_event("cut", node="a", labels=kept_labels)
+
+
 @check_rule(progress.find_unreplicated_notes, 10, 100)
 def lose_second_holder_after_delay(sample, delay_s):
     lose_holders_of_confirmed_note(sample, "show:m1 show:m2 wipe:m1")

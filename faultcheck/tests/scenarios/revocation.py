@@ -42,6 +42,7 @@ def show_note_during_revocation_command(sample, values):
     {"ttl_s": 1000},
     {"destination": "m1", "restored_node": "m2"},
     {"restored_node": "carrier"},
+    {"held_ids": ["2"]},
     {"steps": "send backup quarantine"},
     {"steps": "send backup wipe quarantine"},
     {"steps": "backup send restore quarantine"},
@@ -54,13 +55,55 @@ def quarantine_restored_note(sample, values):
     destination, ttl_s = values.get("destination", "ward"), values.get("ttl_s", 1)
     actions = {
         "send": lambda: sample.send_note("1", destination, ttl_s=ttl_s),
-        "backup": lambda: sample.save_backup(restored_node),
+        "backup": lambda: sample.save_backup(restored_node, values.get("held_ids", ["1"])),
         "restore": lambda: sample.lose_disk(restored_node, "restore"),
         "wipe": lambda: sample.lose_disk(restored_node),
         "show": lambda: sample.show_note(node, "1", index=1),
         "quarantine": lambda: sample.show_note(node, "1", "quarantined", index=1),
     }
     for step in values.get("steps", "send backup restore quarantine").split():
+        actions[step]()
+
+
+@check_rule(revocation.find_wrong_quarantines, "send1 send2 backup restore fence quarantine")
+@check_rule(revocation.find_wrong_quarantines, "backup send1 send2 show1 restore fence quarantine")
+@check_rule(
+    revocation.find_wrong_quarantines,
+    "backup restore send1 send2 fence quarantine",
+    "send1 send2 backup restore quarantine",
+    "backup restore send1 send2 quarantine fence",
+    "backup restore send1 fence send2 quarantine",
+    "backup restore send2 fence quarantine",
+    "send2 backup restore fence quarantine",
+    "backup restore send1 send2 show1 fence quarantine",
+    "backup restore send1 send2 gap1 fence quarantine",
+    "backup restore send1 send2 show2 fence quarantine",
+    "backup restore send1 send2 wipe quarantine",
+    "backup restore send1 cancel1 send2 fence quarantine",
+    "backup restore send1 wipe_sender send2 fence quarantine",
+)
+def quarantine_note_on_image(sample, steps):
+    """An image fences when it meets a peer, and quarantines only the notes that then wait."""
+
+    def fence_image():
+        sample.incarnations["b"] += 1
+        sample.add_poll("b")
+
+    actions = {
+        "send1": lambda: sample.send_note("1"),
+        "send2": lambda: sample.send_note("2"),
+        "backup": lambda: sample.save_backup("b"),
+        "restore": lambda: sample.lose_disk("b", "restore", "restored"),
+        "wipe": lambda: sample.lose_disk("b"),
+        "wipe_sender": lambda: sample.lose_disk("a"),
+        "cancel1": lambda: sample.add_call("cancel", "a", 200, id="1"),
+        "fence": fence_image,
+        "show1": lambda: sample.show_note("b", "1"),
+        "gap1": lambda: sample.show_note("b", "1", "gap"),
+        "show2": lambda: sample.show_note("b", "2"),
+        "quarantine": lambda: sample.show_note("b", "2", "quarantined"),
+    }
+    for step in steps.split():
         actions[step]()
 
 
@@ -72,11 +115,13 @@ def quarantine_withdrawn_sender(sample, kind):
 
 
 @check_rule(revocation.find_missing_quarantines, "show mark revoke", "show revoke")
+@check_rule(revocation.find_missing_quarantines, "show seen revoke", "show handled revoke")
 @check_rule(revocation.find_missing_quarantines, "show post revoke", "revoke quarantine post")
 @check_rule(
     revocation.find_missing_quarantines, "revoke quarantine accept", "revoke quarantine mark"
 )
 def release_revoked_note(sample, steps):
+    handled = {"state": "handled"}
     actions = {
         "show": lambda: sample.show_note("b", "1", index=1),
         "quarantine": lambda: sample.show_note("b", "1", "quarantined", index=1),
@@ -84,6 +129,8 @@ def release_revoked_note(sample, steps):
         "mark": lambda: sample.add_call("mark", "b", 200, id="1"),
         "accept": lambda: sample.add_call("accept", "b", 200, id="1"),
         "post": lambda: sample.post_note("b", "1"),
+        "seen": lambda: sample.add_call("set_status", "b", 200, id="1", request={"state": "seen"}),
+        "handled": lambda: sample.add_call("set_status", "b", 200, id="1", request=handled),
     }
     sample.send_note("1")
     for step in steps.split():

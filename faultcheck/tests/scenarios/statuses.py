@@ -26,6 +26,12 @@ def refuse_revoked_sender(sample, revoked_node):
     sample.add_call("retract", "a", 403, answer={"code": "sender_revoked"})
 
 
+@check_rule(statuses.find_unexplained_failures, "a", "b")
+def refuse_revoked_publisher(sample, revoked_node):
+    sample.add_event("roster", kind="revoke", node=revoked_node)
+    sample.add_call("publish", "a", 403)
+
+
 @check_rule(statuses.find_unexplained_failures, {}, {"original_state": "complete"}, {"digest": "2"})
 @check_rule(
     statuses.find_unexplained_failures, {"repeat_states": ["pending"]}, {"repeat_states": []}
@@ -108,3 +114,34 @@ def refuse_correction(sample, wiped_node):
     sample.lose_disk(wiped_node)
     request, answer = {"digest": "2", "corrects": "1"}, {"detail": "corrects 1 is unknown"}
     sample.add_call("send", "a", 400, request=request, answer=answer)
+
+
+@check_rule(statuses.find_unexplained_failures, ("revoke", 2), ("revoke", 1), ("retire", 2))
+def interrupt_upload(sample, values, detail=statuses.INTERRUPTION_DETAIL):
+    kind, epoch = values
+    sample.add_event("roster", kind=kind, node="b")
+    sample.add_call("publish", "a", 503, answer={"detail": detail})
+    sample.add_poll("a", epoch=epoch)
+    sample.add_event("cut", node="b", labels=[])
+
+
+@check_rule(statuses.find_unexplained_failures, statuses.INTERRUPTION_DETAIL, "another error")
+def fail_upload_during_reload(sample, detail):
+    interrupt_upload(sample, ("revoke", 2), detail)
+
+
+@check_rule(statuses.find_unexplained_failures, False, True)
+def interrupt_upload_after_revocation(sample, is_revocation_known):
+    sample.add_poll("a", roster={"b": {"revoked": is_revocation_known}})
+    interrupt_upload(sample, ("revoke", 2))
+
+
+@check_rule(statuses.find_unexplained_failures, "replace send", "send replace", "send")
+def import_on_replaced_handset(sample, steps):
+    actions = {
+        "replace": lambda: sample.add_event("roster", kind="replace", node="b"),
+        "send": lambda: sample.send_note("1"),
+    }
+    for step in steps.split():
+        actions[step]()
+    sample.add_call("import", "b", 403, id="1")

@@ -8,6 +8,7 @@ module org.vikela.core {
 
   // The app API.
   exports org.vikela.core;
+  exports org.vikela.core.advice;
   exports org.vikela.core.app;
   exports org.vikela.core.file;
   exports org.vikela.core.file.model;
@@ -25,7 +26,10 @@ module org.vikela.core {
   exports org.vikela.core.cache;
   exports org.vikela.core.crowd;
   exports org.vikela.core.discovery;
+  exports org.vikela.core.narrowband;
   exports org.vikela.core.routing;
   exports org.vikela.core.routing.estimate;
+  exports org.vikela.core.routing.gateway;
   exports org.vikela.core.session;
+  exports org.vikela.core.uplink;
 }

@@ -19,6 +19,11 @@
   <string name="notice_alert">Alerte</string>
   <string name="notice_withdrawal">Retrait : cessez d’utiliser un fichier ou une alerte</string>
   <string name="notice_overdue">Message urgent non confirmé</string>
+  <string name="notice_unseen">Un message urgent n’a pas été vu</string>
+  <string name="notice_outcome">Nouvelles d’un patient référé</string>
+  <string name="notice_follow_up">Un suivi est à faire</string>
+  <string name="notice_open">Ouvrez Vikela pour le lire.</string>
+  <string name="notice_referred">Référé à %1$s</string>
   <string name="notice_sender">De %1$s</string>
   <string name="notice_destination">Joignez %1$s autrement.</string>
 

@@ -19,6 +19,11 @@
   <string name="notice_alert">Tahadhari</string>
   <string name="notice_withdrawal">Imeondolewa: acha kutumia faili au tahadhari</string>
   <string name="notice_overdue">Ujumbe wa haraka haujathibitishwa</string>
+  <string name="notice_unseen">Ujumbe wa haraka haujaonwa</string>
+  <string name="notice_outcome">Habari za mgonjwa uliyempa rufaa</string>
+  <string name="notice_follow_up">Ufuatiliaji unasubiri</string>
+  <string name="notice_open">Fungua Vikela ili uusome.</string>
+  <string name="notice_referred">Rufaa kwa %1$s</string>
   <string name="notice_sender">Kutoka kwa %1$s</string>
   <string name="notice_destination">Wasiliana na %1$s kwa njia nyingine.</string>
 

@@ -21,6 +21,11 @@
   <string name="notice_alert">Alert</string>
   <string name="notice_withdrawal">Withdrawn: stop using a file or an alert</string>
   <string name="notice_overdue">Urgent note not confirmed</string>
+  <string name="notice_unseen">An urgent note has not been seen</string>
+  <string name="notice_outcome">News of a patient you referred</string>
+  <string name="notice_follow_up">A follow-up is due</string>
+  <string name="notice_open">Open Vikela to read it.</string>
+  <string name="notice_referred">Referred to %1$s</string>
   <string name="notice_sender">From %1$s</string>
   <string name="notice_destination">Reach %1$s another way.</string>
 

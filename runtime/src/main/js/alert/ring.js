@@ -4,9 +4,11 @@ const TONES_HZ = [880, 1175, 880, 1175];
 const TONE_S = 0.25;
 const VOLUME = 0.4;
 const VIBRATION_MS = 1000;
+const REMINDER_MS = 300000;
 
 // Keeps an alert from ringing at every poll while the device cannot record that it rang.
 const rungKeys = new Set();
+const lastUnseen = { index: 0, rungMs: 0 };
 let audio = null;
 
 const getKey = (alert) => `${alert.alert_id} ${alert.state}`;
@@ -32,9 +34,20 @@ function playTones() {
   return true;
 }
 
-/** Rings once for the alerts for which no page or notification has rung, also while the app is locked. */
+/** Rings for a new urgent note, and again until a person on any member has seen every one. Android has its notifications. */
+function ringUnseen(lastIndex) {
+  const due = lastIndex > lastUnseen.index || Math.abs(Date.now() - lastUnseen.rungMs) >= REMINDER_MS;
+  if (lastIndex === 0 || !due) {
+    lastUnseen.index = lastIndex;
+  } else if (!window.VikelaAndroid && playTones()) {
+    Object.assign(lastUnseen, { index: lastIndex, rungMs: Date.now() });
+  }
+}
+
+/** Rings once for the alerts for which no page or notification has rung, and for unseen notes, also while the app is locked. */
 export async function ringAlerts() {
-  const { due: dueAlerts } = await callApi('rings');
+  const { due: dueAlerts, last_unseen_index: lastUnseenIndex } = await callApi('rings');
+  ringUnseen(lastUnseenIndex);
   if (dueAlerts.every((alert) => rungKeys.has(getKey(alert))) || playTones()) {
     await Promise.all(dueAlerts.map(async (alert) => {
       rungKeys.add(getKey(alert));

@@ -38,6 +38,10 @@ export class Composer {
     this.textArea.addEventListener('input', () => draft.updateContent({ text: this.textArea.value }));
     this.urgentSwitch = setAttributes(createElement('input#urgent'), { type: 'checkbox', role: 'switch' });
     this.urgentSwitch.addEventListener('change', () => draft.updateContent({ urgent: this.urgentSwitch.checked }));
+    this.copySwitch = setAttributes(createElement('input#copy'), { type: 'checkbox', role: 'switch' });
+    this.copySwitch.addEventListener('change', () => draft.updateContent({ copied: this.copySwitch.checked }));
+    this.copyLabel = createElement('div.grow');
+    this.copyRow = createElement('label.row', this.copyLabel, this.copySwitch);
     this.photoField = new PhotoField((file) => this.addPhoto(file),
       (removedIndex) => draft.setPhotos(draft.getPhotos().filter((photo, index) => index !== removedIndex)));
     this.author = createAuthorField('author');
@@ -51,6 +55,7 @@ export class Composer {
       this.retractionAlert,
       createElement('label.field', this.label, this.quote, this.textArea),
       this.photoField.element,
+      this.copyRow,
       createElement('label.row',
         createElement('div.grow', translate('note.urgent'), createHint(translate('compose.urgentHint'))),
         this.urgentSwitch),
@@ -118,7 +123,7 @@ export class Composer {
     this.picker.element.hidden = Boolean(reply);
     this.picker.showSelection(destination, query);
     showText(this.label, reply && recipient
-      ? translate('compose.replyTo', { name: formatPerson(recipient.name, recipient.village) })
+      ? translate(reply.addition ? 'compose.addTo' : 'compose.replyTo', { name: formatPerson(recipient.name, recipient.village) })
       : translate('compose.text'));
     showText(this.quote, reply && this.summary && translate('note.inReplyTo', { summary: this.summary }));
     if (this.textArea.value !== text) {
@@ -129,6 +134,10 @@ export class Composer {
       this.author.element.open = author !== '';
     }
     this.urgentSwitch.checked = urgent;
+    const copyRecipient = this.roster?.byId.get(reply?.copyAddress);
+    this.copyRow.hidden = !copyRecipient;
+    this.copySwitch.checked = Boolean(draft.content.copied);
+    showText(this.copyLabel, copyRecipient && translate('onward.copyTo', { name: formatPerson(copyRecipient.name, copyRecipient.village) }));
     this.photoField.renderPhotos(draft.getPhotos());
     showText(this.alert, !draft.busy
       && (draft.problem || (attempted && translate('compose.unconfirmed')) || (unsaved && translate('compose.unsaved')) || notice));
@@ -143,7 +152,8 @@ export class Composer {
   isUnchanged() {
     const { draft } = this;
     return draft.loaded && !draft.busy && draft.isEmpty() && !draft.content.author
-      && draft.content.urgent === draft.defaults.urgent && !this.photoField.element.contains(document.activeElement);
+      && draft.content.urgent === draft.defaults.urgent && draft.content.copied === draft.defaults.copied
+      && !this.photoField.element.contains(document.activeElement);
   }
 
   /** The PIN's lock may have disposed of this form while the camera or the file chooser was open. */

@@ -1,3 +1,4 @@
+import { callApi } from '../platform/api.js';
 import { loadRoster } from '../platform/roster.js';
 import { formatPerson, joinParts } from '../text/format.js';
 import { compareNames, createSearch, isBlank } from '../text/search.js';
@@ -7,6 +8,8 @@ import { createElement, setAttributes, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 
 const PAGE_SIZE = 6;
+const RECENT_NOTE_COUNT = 30;
+const MAX_USUAL_COUNT = 3;
 
 const searchesByRoster = new WeakMap();
 
@@ -20,10 +23,21 @@ function listRecipients(roster, status) {
     .sort((first, second) => getRank(first) - getRank(second) || compareNames(first.name, second.name));
 }
 
-/** A search of the roster. Before anything is typed, it offers the facilities. */
+/** Resolves with the addresses to which this device has lately sent the most notes, replies apart. */
+async function listUsualRecipients(roster, status) {
+  const { messages } = await callApi(`messages?after=${Math.max(0, status.queues.outbox_count - RECENT_NOTE_COUNT)}`);
+  const recipients = messages.filter((note) => !note.retracted_by && note.state !== 'cancelled' && (!note.in_reply_to || note.origin))
+    .map((note) => roster.byId.get(note.destination)).filter((entry) => entry && !entry.revoked).reverse();
+  const countNotes = (entry) => recipients.filter((other) => other === entry).length;
+  return Array.from(new Set(recipients)).sort((first, second) => countNotes(second) - countNotes(first)).slice(0, MAX_USUAL_COUNT);
+}
+
+/** A search of the roster. Before anything is typed, it offers the usual recipients, and then the facilities. */
 export class RecipientPicker {
-  /** `onChange` gets the id that the user picked, or '' once she edits the search. */
-  constructor(onChange) {
+  /** `onChange` gets the id that the user picked, or '' once she edits the search. `excludedIds` are not offered. */
+  constructor(onChange, excludedIds = []) {
+    this.excludedIds = excludedIds;
+    this.usualRecipients = [];
     this.onChange = onChange;
     this.selectedId = '';
     this.roster = null;
@@ -51,6 +65,7 @@ export class RecipientPicker {
         createSearch(listRecipients(roster, status), (entry) => `${entry.name} ${entry.village} ${entry.device_id}`));
     }
     if (roster !== this.roster) {
+      this.usualRecipients = await listUsualRecipients(roster, status);
       this.roster = roster;
       this.searchRecipients = searchesByRoster.get(roster);
       this.showSelection(this.selectedId, this.input.value);
@@ -75,8 +90,9 @@ export class RecipientPicker {
 
   renderMatches() {
     const query = this.input.value;
-    const found = this.selectedId ? [] : this.searchRecipients(query);
-    const matches = isBlank(query) ? found.filter(isFacility) : found;
+    const found = this.selectedId ? [] : this.searchRecipients(query).filter((entry) => !this.excludedIds.includes(entry.device_id));
+    const usual = this.usualRecipients.filter((entry) => found.includes(entry));
+    const matches = [...usual, ...found.filter((entry) => !usual.includes(entry) && (isFacility(entry) || !isBlank(query)))];
     this.matches.element.hidden = this.selectedId !== '' || (isBlank(query) && matches.length === 0);
     showText(this.countHint, matches.length > PAGE_SIZE && translate('picker.matchCount', { count: matches.length }));
     this.matches.renderItems(matches, translate('picker.noMatch'));

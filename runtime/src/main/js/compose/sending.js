@@ -15,7 +15,7 @@ const isRefusal = (error) => !error.noteSaved && !isUnanswered(error)
   && (error.status < FIRST_SERVER_ERROR_STATUS || error.status === INSUFFICIENT_STORAGE);
 
 /** Returns the body of POST /v1/messages, or throws an Error that tells the user what to change. */
-function encodeNote({ text, author, urgent, destination, reply }, photos) {
+function encodeNote({ text, author, urgent, destination, reply, copied }, photos) {
   const bytes = new TextEncoder().encode(text.trim());
   if (!destination) {
     throw new Error(translate('compose.noRecipient'));
@@ -33,6 +33,7 @@ function encodeNote({ text, author, urgent, destination, reply }, photos) {
     content_type: 'text/plain; charset=utf-8',
     author,
     in_reply_to: reply?.messageId,
+    copy_to: copied ? reply?.copyAddress : undefined,
     attachments: photos.map((base64, index) =>
       ({ name: `photo-${index + 1}.jpg`, content_type: 'image/jpeg', body_base64: base64 })),
   };

@@ -9,6 +9,7 @@ import { createGroup } from '../ui/controls.js';
 import { askConfirmation } from '../ui/dialog.js';
 import { createElement, renderList, showText } from '../ui/dom.js';
 import { createDamageSection } from './damage.js';
+import { createDataCard } from './data-card.js';
 import { createLanguagePicker } from './language-picker.js';
 import { createPinCard } from './pin-card.js';
 import { createStatusCard, describeStatus } from './status-cards.js';
@@ -22,6 +23,7 @@ async function exportArchive() {
 
 export function createDeviceScreen() {
   const damage = createDamageSection();
+  const dataCard = createDataCard();
   const pinList = createElement('ul#pin-card');
   const retention = createElement('p#retention.hint');
   const statusList = createElement('ul#device-cards.stack');
@@ -30,6 +32,7 @@ export function createDeviceScreen() {
     damage.element,
     createElement('div.card', createLanguagePicker()),
     pinList,
+    dataCard.element,
     createElement('div.card.stack', createElement('h3', translate('retention.heading')), retention,
       createGroup(createActionButton('button#export', translate('export.action'), exportArchive))),
     statusList);
@@ -40,6 +43,7 @@ export function createDeviceScreen() {
     showText(retention, roster.retention_s
       ? translate('retention.period', { duration: formatDuration(roster.retention_s) })
       : translate('retention.none'));
+    dataCard.refresh(status);
     renderList(statusList, describeStatus(status, roster), createStatusCard);
   }
 

@@ -38,13 +38,16 @@ const describeCount = (key, count) => count > 0 && translate(key, { count });
 
 const describeFailures = (count) => describeCount('fleet.urgentFailed', count);
 
-/** Failed urgent notes override the state "reporting". */
-const describeOutcome = (row) => (row.state === 'reporting' && row.urgent_failed_count > 0
-  ? { tone: 'danger', badge: translate('fleet.failing') }
+const hasUrgentProblem = (row) => row.urgent_failed_count > 0 || row.urgent_unseen_count > 0;
+
+/** Failed and unseen urgent notes override the state "reporting". */
+const describeOutcome = (row) => (row.state === 'reporting' && hasUrgentProblem(row)
+  ? { tone: 'danger', badge: translate(row.urgent_failed_count > 0 ? 'fleet.failing' : 'fleet.unseen') }
   : describeState(row));
 
 const describeBacklog = (row) => joinParts(
   describeFailures(row.urgent_failed_count),
+  describeCount('fleet.urgentUnseen', row.urgent_unseen_count),
   describeCount('fleet.pending', row.pending_count),
   describeCount('fleet.urgent', row.urgent_pending_count),
   describeDuration('fleet.oldest', row.oldest_pending_s));
@@ -64,14 +67,15 @@ export function describeFleet({ villages, devices }) {
   const cutOffCount = villages.filter((village) => village.state === 'cut_off').length;
   const sumField = (name) => villages.reduce((count, village) => count + village[name], 0);
   const problems = joinParts(
-    describeFailures(sumField('urgent_failed_count')), describeCount('fleet.cutOffCount', cutOffCount), describeProblems(counts));
+    describeFailures(sumField('urgent_failed_count')), describeCount('fleet.urgentUnseen', sumField('urgent_unseen_count')),
+    describeCount('fleet.cutOffCount', cutOffCount), describeProblems(counts));
   const backlog = describeCount('fleet.urgentPending', sumField('urgent_pending_count'));
   return [(problems && 'warning') || (backlog ? 'neutral' : 'success'), joinParts(problems || translate('fleet.healthy'), backlog)];
 }
 
 export function describeVillage(village) {
   const { silent } = village.state_counts;
-  const hasSilentDevices = village.state === 'reporting' && silent > 0 && village.urgent_failed_count === 0;
+  const hasSilentDevices = village.state === 'reporting' && silent > 0 && !hasUrgentProblem(village);
   return {
     title: village.village,
     ...(hasSilentDevices ? { tone: 'warning', badge: describeCount('fleet.silentCount', silent) } : describeOutcome(village)),

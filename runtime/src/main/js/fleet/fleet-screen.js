@@ -1,4 +1,5 @@
-// The screen of headquarters. #fleet shows the state of villages and devices, and #fleet/ID who has one assignment.
+// The screen of headquarters. #fleet shows the state of villages and devices, #fleet/ID who has one assignment,
+// and #fleet/referrals the monthly figure.
 import { callIfPresent, encodeQuery } from '../platform/api.js';
 import { saveContent } from '../platform/download.js';
 import { createSearch } from '../text/search.js';
@@ -9,6 +10,7 @@ import { PagedList } from '../ui/paged-list.js';
 import {
   createFleetRow, describeCoverage, describeDevice, describeFleet, describeHolder, describeVillage, DEVICE_STATES, getState, rankHolder,
 } from './fleet-rows.js';
+import { createReferralsScreen } from './referrals-screen.js';
 
 const PAGE_SIZE = 50;
 
@@ -34,7 +36,7 @@ function indexFleet(fleet, assignment) {
   };
 }
 
-export function createFleetScreen(assignmentId) {
+function createStateScreen(assignmentId) {
   const query = encodeQuery({ assignment: assignmentId });
   let fleet = null;
   let views = null;
@@ -55,7 +57,8 @@ export function createFleetScreen(assignmentId) {
     () => saveContent('vikela-fleet.csv', [fleet.csv_path, query].filter(Boolean).join('&')));
   const summary = createElement(assignmentId ? 'ul#fleet-summary.list' : 'ul#fleet-summary');
   const placeholder = createElement('p#fleet-placeholder.placeholder');
-  const content = createElement('div.stack', summary, createGroup(...buttons.values()), searchInput, villageButton, list.element);
+  const referralsLink = !assignmentId && createLink('a#fleet-referrals.button', '#fleet/referrals', translate('referrals.heading'));
+  const content = createElement('div.stack', summary, createGroup(...buttons.values(), referralsLink), searchInput, villageButton, list.element);
 
   function createItem(row) {
     return createFleetRow(row, {
@@ -114,3 +117,5 @@ export function createFleetScreen(assignmentId) {
   const heading = assignmentId ? createLink('a#fleet-back', '#fleet', translate('fleet.back')) : createElement('h2', translate('tab.fleet'));
   return { element: createElement('section.stack', createRow(heading, exportButton), placeholder, content), refresh };
 }
+
+export const createFleetScreen = (parameter) => (parameter === 'referrals' ? createReferralsScreen() : createStateScreen(parameter));

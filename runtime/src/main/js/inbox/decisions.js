@@ -41,7 +41,7 @@ const postDecision = (entry, suffix) => callApi(getChangePath(entry, suffix), { 
 export const createRejectButton = (entry) =>
   createActionButton('button.reject', translate('entry.reject'), () => postDecision(entry, '/reject'));
 
-/** Returns the buttons of a note whose retraction is disputed. */
+/** Returns the buttons of a disputed retraction, or of its note. */
 export function createDisputeButtons(entry) {
   const acceptRetraction = async () => await askConfirmation(translate('dispute.acceptQuestion'),
     translate('dispute.acceptExplanation', { name: entry.sender_name }), translate('decision.confirm'))
@@ -49,6 +49,6 @@ export function createDisputeButtons(entry) {
   return [
     createActionButton('button.reject-retraction', translate('dispute.reject'), () => postDecision(entry, '/reject-retraction')),
     createActionButton('button.accept-retraction', translate('dispute.accept'), acceptRetraction),
-    createBulkButton(entry, 'rejectRetractions'),
+    entry.disputed_by && createBulkButton(entry, 'rejectRetractions'),
   ];
 }

@@ -1,5 +1,7 @@
 // Words the state of an inbox entry, for its row and its card.
+import { listOriginBadges } from '../note/origin.js';
 import { describeRetraction } from '../note/retraction.js';
+import { describeRelayedBadge, describeStatusBadge, isOutcome } from '../note/status.js';
 import { translate } from '../text/translate.js';
 
 /** Returns the title and explanation of an entry that has no text, or null for a note. */
@@ -19,6 +21,7 @@ export function describeAbsence(entry) {
 export function listEntryBadges(entry) {
   return [
     describeRetraction(entry),
+    ...listOriginBadges(entry),
     entry.priority === 'urgent' && ['danger', translate('note.urgent')],
     entry.corrected_by && ['warning', translate('entry.replaced')],
     entry.missing_correction && ['danger', translate('entry.outdated')],
@@ -26,10 +29,13 @@ export function listEntryBadges(entry) {
     entry.kind === 'quarantined' && !(entry.rejected && entry.retracts)
       && ['danger', translate(entry.rejected ? 'entry.rejected' : 'entry.quarantined')],
     entry.set_aside && ['warning', translate('entry.setAside')],
+    entry.failing && ['warning', translate('entry.failing')],
     (entry.late || entry.possibly_late) && ['warning', translate(entry.late ? 'entry.late' : 'entry.possiblyLate')],
     entry.repeat_of && ['warning', translate('entry.repeat')],
     entry.recovered && !entry.read && ['warning', translate('entry.recovered')],
     entry.answered && ['success', translate('entry.answered')],
+    entry.status && isOutcome(entry.status) && describeStatusBadge(entry),
+    describeRelayedBadge(entry),
   ].filter(Boolean);
 }
 

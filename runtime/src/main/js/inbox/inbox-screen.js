@@ -8,7 +8,7 @@ import { createElement, setAttributes, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import { describeAbsence, listEntryBadges } from './entry-text.js';
 import { InboxFilters } from './filters.js';
-import { searchContentFirst, searchInbox, URGENT_UNREAD } from './search.js';
+import { searchPatientFirst, searchInbox, URGENT_UNREAD } from './search.js';
 
 const PAGE_SIZE = 30;
 const URGENT_PAGE_SIZE = 100;
@@ -64,7 +64,7 @@ export function createInboxScreen() {
     }
     const urgentEntries = unreadUrgent.filter((entry) => !parameters || !listedUrgentIds.has(entry.message_id));
     const isCurrent = () => element.isConnected && JSON.stringify(parameters) === JSON.stringify(filters.getParameters());
-    const page = await searchContentFirst(parameters, otherList.limit + urgentEntries.length, async (partial) => {
+    const page = await searchPatientFirst(parameters, otherList.limit + urgentEntries.length, async (partial) => {
       if (parameters?.q && parameters.q !== renderedQuery && otherList.limit === PAGE_SIZE) {
         await renderPage({ ...partial, next_before: null }, urgentEntries, '', true);
         showText(progress, translate('inbox.searching'));

@@ -11,6 +11,7 @@ import { createGroup, createHint, createLink, createNotice } from '../ui/control
 import { createElement } from '../ui/dom.js';
 import { createBulkButton, createDisputeButtons, createRejectButton } from './decisions.js';
 import { describeAbsence, describeSetAside, listEntryBadges, listEntryWarnings } from './entry-text.js';
+import { createOutcomeParts } from './outcomes.js';
 import { setMarks } from './search.js';
 
 const MIN_SHOWN_DELAY_S = 600;
@@ -31,7 +32,7 @@ function createAcceptButton(entry, label) {
     return createLink('a.accepted', `#inbox/${entry.accepted_as}`, translate('entry.accepted'));
   }
   return createActionButton('button.accept', label, async () => {
-    const path = `${getChangePath(entry, '/accept')}&retry=${entry.kind !== 'quarantined'}`;
+    const path = `${getChangePath(entry, '/accept')}&retry=${entry.kind !== 'quarantined' && !entry.undecided}`;
     location.hash = `inbox/${(await callApi(path, { method: 'POST' })).index}`;
   });
 }
@@ -50,6 +51,12 @@ function createActions(entry, hasText) {
       { name: entry.sender_name, facility: entry.facilityName })));
 }
 
+/** Returns the warning of an entry on which a records system keeps failing, and the button that sets it aside. */
+const createFailureParts = (entry) => (entry.failing ? [
+  createNotice('warning', translate('entry.failingWarning', { reason: entry.failing.reason, name: entry.sender_name })),
+  createActionButton('button.skip', translate('entry.skip'), () => setMarks(entry, { set_aside: entry.failing })),
+] : []);
+
 function createAbsenceBody(entry, absence) {
   const missing = !isDeleted(entry) && !entry.replaced_by;
   return [
@@ -57,12 +64,14 @@ function createAbsenceBody(entry, absence) {
     entry.replaced_by ? createLink('a', `#inbox/${entry.replaced_by}`, translate('absence.replaced')) : createHint(absence.explanation),
     entry.set_aside && createNotice('warning', describeSetAside(entry)),
     missing && (entry.set_aside || entry.accepted_as) && createAcceptButton(entry, translate('entry.forwardAgain')),
+    ...createFailureParts(entry),
+    ...(entry.undecided ? [createAcceptButton(entry, translate('entry.accept')), createRejectButton(entry)] : []),
   ];
 }
 
-function createCorrectionButton(selector, messageId) {
+function createCorrectionButton(selector, messageId, query = '') {
   return createActionButton(selector, translate('entry.openCorrection'), async () => {
-    const correction = await callIfPresent(`inbox/messages/${messageId}`);
+    const correction = await callIfPresent(`inbox/messages/${messageId}${query}`);
     if (!correction) {
       throw new Error(translate('entry.correctionDeleted'));
     }
@@ -82,7 +91,8 @@ function createReplacedContent(entry) {
 /** Returns the parts of a received note's card. */
 export function createReceivedParts(entry) {
   const absence = describeAbsence(entry);
-  // A disputed retraction is decided on the card of its note.
+  // A disputed retraction is decided on the card of its note, unless that is missing or deleted.
+  const disputed = entry.disputed_by || (entry.kind === 'quarantined' && entry.retracts && !entry.rejected && !entry.retractsShownNote);
   const quarantined = entry.kind === 'quarantined' && !entry.retracts;
   const undecided = quarantined && !entry.accepted_as && !entry.rejected;
   return {
@@ -97,14 +107,16 @@ export function createReceivedParts(entry) {
         quarantined && !entry.accepted_as && createNotice('danger', translate(entry.rejected ? 'entry.rejectedWarning' : 'entry.quarantineWarning')),
         ...createRetractionNotices(entry),
         entry.disputed_correction && createNotice('danger', translate('dispute.correction', { name: entry.sender_name })),
-        entry.disputed_correction && createCorrectionButton('button.open-disputed-correction', entry.disputed_correction),
+        entry.disputed_correction && createCorrectionButton('button.open-disputed-correction', entry.disputed_correction, '?deleted=true'),
         ...listEntryWarnings(entry).map((warning) => createNotice('warning', warning)),
         ...(entry.corrected_by ? createReplacedContent(entry) : createContent(entry)),
-        ...(entry.disputed_by ? createDisputeButtons(entry) : []),
+        ...(disputed ? createDisputeButtons(entry) : []),
         (quarantined || (entry.set_aside && entry.kind === 'message'))
           && createAcceptButton(entry, translate(quarantined ? 'entry.accept' : 'entry.forwardAgain')),
-        undecided && entry.sender_status === 'revoked' && createRejectButton(entry),
+        ...createFailureParts(entry),
+        undecided && createRejectButton(entry),
         undecided && createBulkButton(entry, 'acceptNotes'),
+        ...createOutcomeParts(entry),
       ],
     actions: !isDeleted(entry) && createActions(entry, !absence),
   };

@@ -20,18 +20,22 @@ export async function searchInbox(filters, limit, onProgress = () => true) {
   return { ...page, entries };
 }
 
-/** Like searchInbox, but a patient's notes precede those of the workers who share her name. */
-export async function searchContentFirst(filters, limit, onProgress) {
+/** Like searchInbox, but a patient's forms precede the notes that mention her name, and those of workers who share it. */
+export async function searchPatientFirst(filters, limit, onProgress) {
   if (!filters?.q) {
     return searchInbox(filters, limit, onProgress);
   }
-  const first = await searchInbox({ ...filters, match: 'content' }, limit, onProgress);
-  if (first.next_before) {
-    return first;
+  let result = { entries: [] };
+  for (const match of ['patient', 'content', 'sender']) {
+    const earlier = result.entries;
+    const listedIndexes = new Set(earlier.map((entry) => entry.index));
+    const appendPage = (page) => ({ ...page, entries: [...earlier, ...page.entries.filter((entry) => !listedIndexes.has(entry.index))] });
+    result = appendPage(await searchInbox({ ...filters, match }, limit + Math.min(1, earlier.length), (page) => onProgress(appendPage(page))));
+    if (result.next_before) {
+      break;
+    }
   }
-  const second = await searchInbox({ ...filters, match: 'sender' }, limit + 1, () => onProgress(first));
-  const listedIndexes = new Set(first.entries.map((entry) => entry.index));
-  return { ...second, entries: [...first.entries, ...second.entries.filter((entry) => !listedIndexes.has(entry.index))] };
+  return result;
 }
 
 export const setMarks = (entry, marks) => callApi(`${getChangePath(entry)}&gap=${entry.kind === 'gap'}`, { method: 'PATCH', body: marks });

@@ -69,13 +69,13 @@ function suggestName(file, entry) {
 
 const listLiveEntries = async (filters) => (await callApi(`files?${encodeQuery(filters)}`)).files.filter((file) => file.name && !hasEnded(file));
 
-/** Creates a notice that shows while the name in `input` is that of another title of this device than `entry`. */
+/** Creates a notice that shows while the name in `input` is that of another title than `entry`. */
 async function createReplacementNotice(input, entry, status) {
-  const others = (await listLiveEntries({ local: true }))
-    .filter((other) => other.publisher === status.device_id && other.sha256 !== entry.sha256);
+  const others = (await listLiveEntries({})).filter((other) => other.sha256 !== entry.sha256);
   const notice = createElement('p#title-replacement.notice.warning');
-  const updateNotice = () => showText(notice,
-    others.some((other) => other.name.normalize() === input.value.trim().normalize()) && translate('publish.replacesTitle'));
+  const updateNotice = () => showText(notice, others.filter((other) => other.name.normalize() === input.value.trim().normalize())
+    .map(({ publisher }) => translate(publisher === status.device_id ? 'publish.replacesTitle' : 'publish.sharesName', { publisher }))
+    .filter((text, index, texts) => texts.indexOf(text) === index).join(' '));
   input.addEventListener('input', updateNotice);
   updateNotice();
   return notice;

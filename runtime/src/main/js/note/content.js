@@ -7,6 +7,7 @@ import { createButton, createHint, createNotice, createUserText } from '../ui/co
 import { createElement } from '../ui/dom.js';
 import { createAttachment } from './attachment.js';
 import { getBody } from './note-data.js';
+import { extractReason, isOnwardUpdate } from './origin.js';
 
 function createAnswer(answer, attachments) {
   const attachment = attachments.find(({ name }) => name === answer.attachment);
@@ -17,6 +18,9 @@ function createAnswer(answer, attachments) {
       : answer.value || createHint(translate('form.noAnswer'))));
 }
 
+/** XLSForm puts its metadata first, where it would push the patient off the screen. */
+const isFormDetail = (answer) => answer.metadata && answer.depth === 0;
+
 /** Puts the answers of each group into a box, so that one after the group's end is not read as part of it. */
 function createAnswers(form, attachments, isValidReceived) {
   const root = createElement('div.answers',
@@ -25,11 +29,15 @@ function createAnswers(form, attachments, isValidReceived) {
     createNotice('danger', form.form_withdrawal && describeWithdrawal('form.withdrawn', form.form_withdrawal.reason)),
     form.form_available === false && createHint(translate('form.unavailable')));
   const groupsByDepth = [root];
-  for (const answer of form.answers) {
+  for (const answer of form.answers.filter((other) => !isFormDetail(other))) {
     const isHeading = (answer.value ?? null) === null;
     const element = isHeading ? createElement('section', createUserText('h5', answer.label)) : createAnswer(answer, attachments);
     groupsByDepth[answer.depth].append(element);
     groupsByDepth[answer.depth + 1] = element;
+  }
+  const details = form.answers.filter(isFormDetail).map((answer) => createAnswer(answer, attachments));
+  if (details.length > 0) {
+    root.append(createElement('details.metadata', createElement('summary', translate('form.metadata')), ...details));
   }
   return root;
 }
@@ -37,6 +45,10 @@ function createAnswers(form, attachments, isValidReceived) {
 function createBody(note) {
   const base64 = getBody(note);
   const text = decodeText(base64);
+  if (isOnwardUpdate(note)) {
+    return createElement('div.stack', createNotice(note.onward === 'attachments' ? 'neutral' : 'danger', translate(`onward.update.${note.onward}`)),
+      extractReason(text ?? '') && createUserText('p.note-body', extractReason(text)));
+  }
   if (text !== null) {
     return text && createUserText('p.note-body', text);
   }
@@ -48,6 +60,9 @@ function createBody(note) {
 
 /** Creates a note's text, or the questions and answers of its `form`, with its attachments. */
 export function createContent(note) {
+  if (note.origin && note.direction !== 'in' && note.answersShownNote) {
+    return [createNotice('neutral.onward-copy', translate('onward.copy'))];
+  }
   const attachments = (note.attachments ?? [])
     .map((attachment) => (note.state === 'cancelled' ? { ...attachment, state: note.state } : attachment));
   const placedNames = new Set(note.form?.answers.map((answer) => answer.attachment));

@@ -1,17 +1,18 @@
 import { Composer } from '../compose/composer.js';
 import { getReplyDraftName, resolveDraftName } from '../compose/draft.js';
 import { createReceivedParts } from '../inbox/received-card.js';
-import { createSentParts, prepareSentNote } from '../outbox/sent-card.js';
+import { createSentParts, prepareSentNote, requestedAdditions } from '../outbox/sent-card.js';
 import { callApi, callIfPresent } from '../platform/api.js';
 import { isAddressable, loadRoster } from '../platform/roster.js';
 import { translate } from '../text/translate.js';
 import { requestRefresh } from '../ui/action.js';
 import { createNotice, createUserText } from '../ui/controls.js';
-import { createElement, getElement, renderList, showText } from '../ui/dom.js';
+import { createElement, getElement, renderList, revealElement, showText } from '../ui/dom.js';
 import { isAttended } from '../ui/visibility.js';
 import { closeViewer } from './attachment.js';
 import { createMemberParts } from './member-card.js';
 import { expireCachedNotes, getApiPath, getFragment, isDeleted, loadForm, summarizeNote } from './note-data.js';
+import { countAwaitedAttachments, createOriginNotices, isOnwardUpdate } from './origin.js';
 import { ReadMarker } from './read-marker.js';
 import { findRetractionId } from './retraction.js';
 import { createToolbar } from './toolbar.js';
@@ -41,6 +42,13 @@ async function loadConversation(address) {
 const isOwnReply = (reply, note) => note.direction === 'in' && reply.direction === 'out' && !isDeleted(reply)
   && reply.in_reply_to === note.message_id;
 
+/** Returns who else should get a reply to `note`, in the conversation of a referral that was sent onward to this device. */
+function findCopyAddress(note, notes, roster, status) {
+  const referral = note.direction === 'in' && notes.find((other) => other.direction === 'in' && other.origin);
+  const address = referral && (note.sender === referral.origin.sender ? referral.reply_to ?? referral.sender : referral.origin.sender);
+  return address && isAddressable(roster, address) && ![status.device_id, note.reply_to ?? note.sender].includes(address) ? address : undefined;
+}
+
 /** Adds to each note what its card needs from the roster, its form and the note that it replies to. */
 async function prepareNotes(notes, roster, status) {
   const forms = await Promise.all(notes.map(loadForm));
@@ -49,10 +57,15 @@ async function prepareNotes(notes, roster, status) {
     ...(note.direction === 'out' ? prepareSentNote(note, roster, status) : note),
     facilityName: note.direction === 'in' && note.destination !== status.device_id && note.destination_name,
     form: forms[position],
+    own: note.direction === 'in' && roster.byId.get(note.sender)?.device_id === status.device_id,
+    answersShownNote: notes.some((other) => other.message_id === note.in_reply_to),
     ownReplyIds: notes.filter((other) => isOwnReply(other, note)).map((reply) => reply.message_id),
     retracted_by: findRetractionId(note, notes),
+    retractsShownNote: notes.some((other) => other.message_id === note.retracts && !isDeleted(other)),
     summary: summaries.get(note.message_id),
-    quote: note.in_reply_to && (summaries.get(note.in_reply_to) || translate('note.unknownOriginal')),
+    awaitedCount: countAwaitedAttachments(note, notes),
+    copyAddress: findCopyAddress(note, notes, roster, status),
+    quote: note.in_reply_to && !note.origin && (summaries.get(note.in_reply_to) || translate('note.unknownOriginal')),
   }));
 }
 
@@ -60,7 +73,8 @@ function createCard(note) {
   const { header, body, actions } = PART_FACTORIES[note.direction](note);
   return createElement(`li.card.stack.${note.direction}${note.priority === 'urgent' ? '.urgent' : ''}`,
     createElement('div.card-header', ...header),
-    note.author && createNotice('neutral.author', translate(note.direction === 'out' ? 'author.sent' : 'author.received',
+    ...createOriginNotices(note),
+    note.author && !note.origin && createNotice('neutral.author', translate(note.direction === 'out' ? 'author.sent' : 'author.received',
       { author: note.author, name: note.sender_name })),
     note.quote && createUserText('p.quote', translate('note.inReplyTo', { summary: note.quote })),
     ...body,
@@ -74,7 +88,7 @@ function createCard(note) {
  */
 function selectFollowUp(answerable, current, initialNames) {
   const candidates = answerable.slice(answerable.indexOf(current)).filter((note) =>
-    note.kind === 'message' && !note.answered && !note.retracts && !note.retracted_by && !note.corrected_by
+    note.kind === 'message' && !note.answered && !note.retracts && !note.retracted_by && !note.corrected_by && !isOnwardUpdate(note)
     && (note.priority === 'urgent' || current.priority !== 'urgent')
     && (note === current || (current.answered && note.priority === 'urgent') || !initialNames.includes(getReplyDraftName(note))));
   return candidates.filter((note) => note.priority === 'urgent').pop() ?? candidates.pop() ?? current;
@@ -89,11 +103,13 @@ function selectAnsweredNote(answerable, opened, draftKeys, initialNames) {
 }
 
 function createReplyComposer(entry) {
-  const hasId = entry.kind === 'message';
+  const sent = entry.direction === 'out';
+  const hasId = sent || entry.kind === 'message';
   return new Composer(resolveDraftName(getReplyDraftName(entry)), requestRefresh, {
-    destination: entry.reply_to ?? entry.sender,
+    destination: sent ? entry.destination : entry.reply_to ?? entry.sender,
     urgent: entry.priority === 'urgent',
-    reply: { messageId: hasId ? entry.message_id : undefined },
+    reply: { messageId: hasId ? entry.message_id : undefined, addition: sent || undefined, copyAddress: entry.copyAddress },
+    copied: true,
   }, entry.summary);
 }
 
@@ -117,7 +133,7 @@ export function createConversationScreen(tabName, id) {
   function showRetractions(notes) {
     const previousIds = validIds;
     const present = notes.filter((note) => !isDeleted(note));
-    const retracted = present.filter((note) => note.direction === 'in' && note.retracted_by);
+    const retracted = present.filter((note) => note.direction === 'in' && (note.retracted_by || note.origin_warning === 'retracted'));
     validIds = present.filter((note) => !note.retracted_by).map((note) => note.message_id);
     showText(retractionBanner, retracted.length > 0 && translate('banner.retracted', { count: retracted.length }));
     if (previousIds.some((messageId) => !validIds.includes(messageId)) || present.length < presentCount) {
@@ -144,7 +160,25 @@ export function createConversationScreen(tabName, id) {
       answeredName = getReplyDraftName(answered);
       composer = createReplyComposer(answered);
       content.append(composer.element);
+      if (answered.direction === 'out') {
+        revealElement(composer.element);
+      }
     }
+  }
+
+  /** Returns the received notes that take a reply. Without any, the user can add to the sent note that she has `opened`. */
+  function listAnswerable(notes, opened, roster, status, draftKeys) {
+    const received = notes.filter((note) => note.direction === 'in' && !isDeleted(note) && !note.own
+      && !status.revoked && isAddressable(roster, note.reply_to ?? note.sender));
+    if (opened?.direction !== 'out' || !opened.retractable || opened.retracted_by || isDeleted(opened)) {
+      return received;
+    }
+    const name = getReplyDraftName(opened);
+    const requested = requestedAdditions.has(opened.message_id) || draftKeys.includes(resolveDraftName(name))
+      || (Boolean(composer) && answeredName === name);
+    requestedAdditions.delete(opened.message_id);
+    opened.addable = !requested && received.length === 0;
+    return requested ? [opened, ...received] : received;
   }
 
   async function refresh(status) {
@@ -162,6 +196,7 @@ export function createConversationScreen(tabName, id) {
       return;
     }
     const openedPosition = notes.findIndex((note) => getFragment(note) === getFragment(address));
+    const answerable = listAnswerable(notes, notes[openedPosition], roster, status, draftKeys);
     const firstRendering = initialNames === null;
     initialNames ??= notes.map(getReplyDraftName);
     showText(heading, translate(notes.length > 0 ? 'note.heading' : 'note.notFound', { count: notes.length }));
@@ -170,9 +205,6 @@ export function createConversationScreen(tabName, id) {
     readMarker.notes = notes;
 
     showRetractions(notes);
-    const answerable = notes.filter((note) => note.direction === 'in' && !isDeleted(note)
-      && !status.revoked && isAddressable(roster, note.reply_to ?? note.sender)
-      && roster.byId.get(note.sender)?.device_id !== status.device_id);
     const focusedComposer = composer?.textArea === document.activeElement && composer;
     updateComposer(answerable, notes[openedPosition], draftKeys);
     if (firstRendering && notes.length > 0) {

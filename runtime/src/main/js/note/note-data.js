@@ -4,6 +4,7 @@ import { decodeText } from '../platform/bytes.js';
 import { joinParts } from '../text/format.js';
 import { CATALOG } from '../text/language.js';
 import { translate } from '../text/translate.js';
+import { isOnwardUpdate } from './origin.js';
 
 const SUMMARY_LENGTH = 160;
 const MAX_CACHED_SUMMARIES = 2000;
@@ -37,15 +38,23 @@ export async function loadForm(note) {
   return form && { ...form, answers: form.answers.filter((answer) => answer.label !== PRIORITY_FIELD || !answer.value) };
 }
 
+/** Starts with the patient, since a row shows only the first words. */
+function summarizeForm(form) {
+  const { patient = '', instance_name: instanceName } = form;
+  const values = form.answers.filter((answer) => !answer.attachment && !answer.metadata).map((answer) => answer.value);
+  return joinParts(form.is_correction && translate('form.corrected'), patient, form.form_title,
+    ...[instanceName, ...values].filter((value) => !` ${patient} `.includes(` ${value} `)));
+}
+
 /** Returns the start of a note's text, or of its `form`'s answers, on one line. */
 export function summarizeNote(note, form) {
   if (note.direction === 'in' && note.corrected_by) {
     return translate('entry.replacedSummary');
   }
-  const text = form
-    ? joinParts(form.is_correction && translate('form.corrected'), form.form_title, form.instance_name,
-      ...form.answers.filter((answer) => !answer.attachment && !answer.metadata).map((answer) => answer.value))
-    : decodeText(getBody(note)) ?? translate('note.file');
+  if (isOnwardUpdate(note)) {
+    return translate(`onward.update.${note.onward}`);
+  }
+  const text = form ? summarizeForm(form) : decodeText(getBody(note)) ?? translate('note.file');
   const characters = Array.from(text.replace(/\s+/g, ' ').trim().slice(0, 2 * SUMMARY_LENGTH));
   return characters.slice(0, SUMMARY_LENGTH).join('') + (characters.length > SUMMARY_LENGTH ? '…' : '');
 }

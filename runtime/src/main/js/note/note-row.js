@@ -19,12 +19,13 @@ export async function describeRow(note, row) {
     href: getFragment(note),
     urgent: note.priority === 'urgent',
     summary: row.absence || await loadSummary(note),
-    quote: note.in_reply_to && translate('note.inReplyTo', { summary: await loadSummaryById(note.in_reply_to) }),
+    quote: note.in_reply_to && !note.origin && translate('note.inReplyTo', { summary: await loadSummaryById(note.in_reply_to) }),
     badges: [
       row.unread && ['new', translate('entry.new')],
       ...row.badges,
-      note.in_reply_to && !note.retracts && ['neutral', translate('note.reply')],
-      note.author && ['neutral', translate('author.badge', { author: note.author })],
+      note.in_reply_to && !note.retracts && !note.onward && ['neutral', translate('note.reply')],
+      note.origin && note.direction === 'out' && ['neutral', translate('onward.badge.referral')],
+      note.author && !note.origin && ['neutral', translate('author.badge', { author: note.author })],
       describeAttachments(note.attachments),
     ].filter(Boolean),
   };
@@ -42,7 +43,8 @@ export function createNoteRow(row) {
     row.quote && createUserText('p.quote', row.quote),
     createBadges(row.badges),
     createHint(row.hint),
-    createNotice('danger', row.warning));
+    createNotice('danger', row.warning),
+    createNotice('neutral', row.advice));
   link.classList.add(...['urgent', 'unread', 'absence'].filter((name) => row[name]));
   return createElement('li', link);
 }

@@ -1,7 +1,14 @@
+import { postStatus } from '../inbox/outcomes.js';
 import { setMarks } from '../inbox/search.js';
 import { requestRefresh } from '../ui/action.js';
 import { INPUT_EVENTS, isInView } from '../ui/visibility.js';
 import { isDeleted } from './note-data.js';
+import { isSeen } from './status.js';
+
+const CONFLICT = 409;
+
+/** A program may have marked such a note as read, so only a person's look tells its sender that it is seen. */
+const awaitsPerson = (note) => note.priority === 'urgent' && !note.retracts && !note.own && !isSeen(note);
 
 /**
  * Marks the notes of a conversation as read. A card counts as seen if its beginning is in view when
@@ -28,7 +35,7 @@ export class ReadMarker {
   markNote(note) {
     if (note.direction === 'in' && !this.seenIndexes.has(note.index)) {
       this.seenIndexes.add(note.index);
-      if (!note.read && !isDeleted(note)) {
+      if ((!note.read || awaitsPerson(note)) && !isDeleted(note)) {
         this.unsavedEntries.add(note);
         this.saveMark(note).catch(() => {}); // The screen's next refresh calls retryMarks.
       }
@@ -40,7 +47,11 @@ export class ReadMarker {
   }
 
   async saveMark(entry) {
-    await setMarks(entry, { read: true });
+    const markRead = () => setMarks(entry, { read: true });
+    // The note may have been deleted or damaged since it was shown.
+    await (awaitsPerson(entry)
+      ? postStatus(entry, { state: 'seen' }).catch((error) => (error.status === CONFLICT ? markRead() : Promise.reject(error)))
+      : markRead());
     this.unsavedEntries.delete(entry);
     requestRefresh();
   }

@@ -1,6 +1,7 @@
 // Words the state of a sent note.
 import { isPhoto } from '../note/attachment.js';
 import { describeRetraction } from '../note/retraction.js';
+import { describeCorrectionBadge, describeFollowUpBadge, describeRelayedBadge, describeStatusBadge } from '../note/status.js';
 import { callApi } from '../platform/api.js';
 import { formatDuration } from '../text/format.js';
 import { translate } from '../text/translate.js';
@@ -50,6 +51,10 @@ export function listDeliveryBadges(note) {
   return [
     [tone, translate(partial ? 'delivery.textDelivered' : `delivery.state.${note.state}`)],
     partial && describeAttachmentReceipts(note),
+    !note.retracted_by && describeStatusBadge(note),
+    !note.retracted_by && describeRelayedBadge(note),
+    describeCorrectionBadge(note),
+    describeFollowUpBadge(note),
     describeSentRetraction(note),
     note.priority === 'urgent' && ['danger', translate('note.urgent')],
     describeLocationBadge(note),
@@ -84,7 +89,7 @@ export function describeWarning(note) {
     return '';
   }
   if (note.overdue) {
-    return translate('warning.overdue');
+    return translate(note.status?.state === 'unseen' ? 'warning.unseen' : 'warning.overdue', { name: note.destination_name });
   }
   if (note.loss_suspected) {
     const advice = translate(note.deleted ? 'warning.askRecipient' : 'warning.sendAgain');

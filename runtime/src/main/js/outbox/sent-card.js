@@ -9,15 +9,20 @@ import { formatTime, joinParts } from '../text/format.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice, createRow } from '../ui/controls.js';
+import { createAdvice, describeAdvice } from './advice.js';
 import {
   describeReceiptDelays, describeState, describeWarning, hasFailed, isReplaced, listDeliveryBadges,
 } from './delivery.js';
 import { createHandoverButton } from './handover.js';
 import { createRecallButton, createUnsavedRetractionNotice, isRecalled, isRetractionUnsaved } from './recall.js';
 import { createResendButtons } from './resend.js';
+import { createSentStatusParts } from './sent-status.js';
 import { createTakerList } from './whereabouts.js';
 
 const CHANGING_FIELDS = ['age_s', 'min_age_s'];
+
+/** The ids of the sent notes for which the user has asked for a form. */
+export const requestedAdditions = new Set();
 
 /** Replaces the figures that change each second by their wording, so that the card is seldom rendered anew. */
 export function prepareSentNote(note, roster, status) {
@@ -30,6 +35,7 @@ export function prepareSentNote(note, roster, status) {
     resendable: (hasFailed(note) || isRecalled(note) || Boolean(note.loss_suspected))
       && !isReplaced(note) && !status.revoked && !note.deleted && 'body_base64' in note,
     warning: !isReplaced(note) && (!note.deleted || note.loss_suspected) && describeWarning(note),
+    advice: describeAdvice(note),
     retractionUnsaved: isRetractionUnsaved(note),
   };
   CHANGING_FIELDS.forEach((name) => delete prepared[name]);
@@ -57,7 +63,12 @@ export function createSentParts(note) {
     body: [
       ...(note.retractionUnsaved ? createUnsavedRetractionNotice(note) : []),
       ...(note.warning ? createWarning(note) : []),
+      createAdvice(note.advice),
+      ...createSentStatusParts(note),
       ...(deleted ? [createNotice('neutral', translate('absence.title.deleted'))] : createContent(note)),
+      note.addable && createActionButton('button.add-to-note', translate('compose.add'), () => {
+        requestedAdditions.add(note.message_id);
+      }),
       createTakerList(note),
       createHint(describeReceiptDelays(note)),
       note.state === 'saved' && !isRecalled(note)

@@ -50,15 +50,17 @@ export function createUnlockScreen() {
     }));
   const advice = createElement('p');
   const alertCount = createAlert('locked-alert-count');
-  const element = createElement('section.card.stack', alertCount,
+  const unseenAlert = createAlert('locked-unseen-count');
+  const element = createElement('section.card.stack', unseenAlert, alertCount,
     createElement('h2', translate('unlock.heading')), createHint(translate('unlock.explanation')), form,
     createElement('details#forgotten-pin', createElement('summary', translate('unlock.forgotten')), advice),
     createLanguagePicker());
 
   async function refresh() {
     showText(advice, translate('unlock.reset', { challenge: (await callPinApi('pin')).reset_challenge }));
-    const { unopened_count: count } = await callApi('rings');
+    const { unopened_count: count, unseen_count: unseenCount } = await callApi('rings');
     showText(alertCount, count > 0 && translate('banner.alerts', { count }));
+    showText(unseenAlert, unseenCount > 0 && translate('banner.unseen', { count: unseenCount }));
   }
 
   return { element, refresh };

@@ -8,6 +8,10 @@ const CLOCK_FIELDS = { hour: 'numeric', minute: '2-digit' };
 const CLOCK_FORMAT = new Intl.DateTimeFormat(LOCALE, CLOCK_FIELDS);
 const TIME_FORMAT = new Intl.DateTimeFormat(LOCALE, { day: 'numeric', month: 'short', ...CLOCK_FIELDS });
 const DATE_FORMAT = new Intl.DateTimeFormat(LOCALE, { day: 'numeric', month: 'short', year: 'numeric' });
+const DAY_FORMAT = new Intl.DateTimeFormat(LOCALE, { weekday: 'short', day: 'numeric', month: 'short', year: 'numeric', timeZone: 'UTC' });
+const MONTH_FORMAT = new Intl.DateTimeFormat(LOCALE, { month: 'long', year: 'numeric', timeZone: 'UTC' });
+const MINUTE_MS = 60000;
+const DAY_MS = 86400000;
 
 export function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log10(Math.max(1, byteCount)) / 3);
@@ -30,6 +34,16 @@ export function formatShortTime(timestamp) {
   const date = new Date(timestamp);
   return date.toDateString() === new Date().toDateString() ? CLOCK_FORMAT.format(date) : formatTime(timestamp);
 }
+
+/** Returns the local date, `dayCount` days from now, as the API writes dates. */
+export function getToday(dayCount = 0) {
+  const now = new Date();
+  return new Date(now.getTime() + dayCount * DAY_MS - now.getTimezoneOffset() * MINUTE_MS).toISOString().split('T')[0];
+}
+
+export const formatDay = (date) => DAY_FORMAT.format(new Date(date));
+
+export const formatMonth = (month) => MONTH_FORMAT.format(new Date(`${month}-01`));
 
 export const formatPercent = (fraction) => translate('unit.percent', { count: Math.floor(100 * fraction) });
 

@@ -5,7 +5,7 @@ import { formatDuration } from '../text/format.js';
 import { compareNames, createSearch } from '../text/search.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
-import { createField, createHint, createRow, createSearchInput } from '../ui/controls.js';
+import { createField, createHint, createNotice, createRow, createSearchInput } from '../ui/controls.js';
 import { createElement, renderList } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import { showConfirmation } from '../ui/toast.js';
@@ -26,18 +26,19 @@ async function declareTrip(village, leadSeconds) {
   showConfirmation(translate('trip.going', { village }));
 }
 
-function describeTrip({ village, departure_in_s: leadSeconds }) {
+function describeTrip({ village, departure_in_s: leadSeconds, relay }) {
   return {
     village,
+    advice: relay && translate('advice.passRelay', { name: relay.name }),
     departure: translate(leadSeconds > 0 ? 'trip.leavingIn' : 'trip.onTheWay', { duration: formatDuration(leadSeconds) }),
   };
 }
 
-function createTrip({ village, departure }) {
+function createTrip({ village, departure, advice }) {
   const cancelTrip = () => callApi(`trips?${encodeQuery({ village })}`, { method: 'DELETE' });
-  return createElement('li.item', createRow(
+  return createElement('li.item.stack', createRow(
     [createElement('h3', translate('trip.going', { village })), createHint(departure)],
-    createActionButton('button', translate('action.cancel'), cancelTrip)));
+    createActionButton('button', translate('action.cancel'), cancelTrip)), createNotice('neutral', advice));
 }
 
 export function createTripScreen() {

@@ -34,6 +34,7 @@ paths:
                 content_type: {type: string, maxLength: 2560}
                 author: {type: string, maxLength: 100, description: "Who wrote the note, if not the device's owner"}
                 in_reply_to: {type: string, description: The message_id of a note in this device's inbox or outbox}
+                copy_to: {type: string, description: "A second destination, whose own note is saved in the same commit. Not with resend_of or corrects"}
                 resend_of: {type: string, description: "The message_id of a sent note that this one replaces, at most once. Its author, in_reply_to and attachments apply unless the request has its own"}
                 corrects: {type: string, description: "The message_id of a sent note that this one replaces, with its resends and other corrections. Those can then not be sent again. Not with resend_of, which inherits it"}
                 attachments:
@@ -61,6 +62,8 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - {name: state, in: query, schema: {$ref: "#/components/schemas/MessageState"}}
         - {name: overdue, in: query, description: "Only overdue notes, and urgent ones with loss_suspected", schema: {type: boolean}}
+        - {name: follow_up, in: query, description: Only notes with a follow_up_date, schema: {type: boolean}}
+        - {name: q, in: query, description: "Words that the note or its destination must have, as in the inbox's search", schema: {type: string}}
       responses:
         "200":
           description: The outbox
@@ -99,7 +102,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: markMessage
-      summary: Record that a person has dismissed the warning about a sent note, or undo that.
+      summary: Record that a person has dismissed the warning about a sent note or done its follow-up, or undo that.
       parameters:
         - $ref: "#/components/parameters/MessageId"
       requestBody:
@@ -108,10 +111,11 @@ paths:
           application/json:
             schema:
               type: object
-              required: [dismissed]
+              minProperties: 1
               additionalProperties: false
               properties:
                 dismissed: {type: boolean}
+                followed_up: {type: boolean, description: Applies to the follow-ups that the note has now}
       responses:
         "200":
           description: The note
@@ -215,6 +219,10 @@ paths:
           in: query
           description: The device_epoch of entry "after". If the inbox lacks that entry, it is listed from the start.
           schema: {type: integer, minimum: 0}
+        - name: acknowledge
+          in: query
+          description: With after_epoch, the unread urgent notes up to "after" get the state handled, unless this is false or a forwarder is registered.
+          schema: {type: boolean, default: true}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Wait"
       responses:
@@ -263,7 +271,7 @@ paths:
       summary: List the entries that match every filter, newest first. Deleted and replaced entries are left out.
       parameters:
         - {name: q, in: query, description: "Words that must all occur in the text, ODK answers, attachment names, sender or village, in any order, script, usual spelling or form of a phone number; or a message_id", schema: {type: string, maxLength: 256}}
-        - {name: match, in: query, description: "content: the note itself has every word of q. sender: its sender's id, name or village has at least one", schema: {enum: [any, content, sender], default: any}}
+        - {name: match, in: query, description: "patient: the patient of a submission has every word of q. content: the note itself has. sender: its sender's id, name or village has at least one", schema: {enum: [any, patient, content, sender], default: any}}
         - {name: unread, in: query, schema: {type: boolean}}
         - {name: priority, in: query, schema: {enum: [urgent, routine]}}
         - {name: answered, in: query, schema: {type: boolean}}
@@ -323,6 +331,11 @@ paths:
                 answered: {type: boolean}
                 forwarded: {type: boolean}
                 possibly_forwarded: {const: true}
+                failing:
+                  description: The error for which a forwarder is repeating the post; null, false, forwarded or set_aside removes the mark
+                  type: [object, boolean, "null"]
+                  required: [reason]
+                  properties: {reason: {type: string}}
                 set_aside:
                   description: Why a records system refused the entry; null or false removes the mark
                   type: [object, boolean, "null"]
@@ -337,7 +350,7 @@ paths:
     delete:
       operationId: deleteInboxEntry
       summary: Erase a note and its attachments, on every member if it is a facility's. Its entry stays, as kind deleted.
-      description: Answers 409 with the code original_incomplete, entry_repaired or repair_pending if that would lose the only copy of an attachment, a repaired note, or a note that a forwarder lacks.
+      description: Answers 409 with the code original_incomplete, onward_incomplete, entry_repaired or repair_pending if that would lose the only copy of an attachment, a repaired note, or a note that a forwarder lacks.
       parameters:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
@@ -380,6 +393,63 @@ paths:
       summary: State that no program forwards this inbox any more.
       responses:
         "204": {description: Removed}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/status:
+    post:
+      operationId: setInboxStatus
+      summary: State what has become of a note. Its sender and the other members get the statement. Any state but handled marks the note read.
+      description: An outcome that does not follow every valid one must name those in replaces, or gets 409 with the code status_conflict. A repeat adds nothing, and sends an undelivered outcome again.
+      parameters:
+        - $ref: "#/components/parameters/Index"
+        - $ref: "#/components/parameters/DeviceEpoch"
+        - {name: message_id, in: query, description: "Fails with 404 unless the entry has it", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: A repeat adds nothing even if the first outcome has been corrected since, schema: {type: string, maxLength: 255}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              additionalProperties: false
+              properties:
+                state: {$ref: "#/components/schemas/ReferralState"}
+                instructions: {type: string, maxLength: 1000, description: Only with an outcome}
+                follow_up_date: {type: string, format: date, description: Only with an outcome}
+                replaces: {type: array, items: {type: string}, description: "The status_id of each outcome that was wrong. With the state seen, no other outcome takes its place"}
+      responses:
+        "200":
+          description: The entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/onward:
+    post:
+      operationId: sendOnward
+      summary: Send a received note on to another address, with its attachments and its origin, and state sent_onward.
+      description: Attachments that arrive later, a retraction and a correction follow by themselves. A retracted or corrected note gets 409 with the code referral_changed.
+      parameters:
+        - $ref: "#/components/parameters/Index"
+        - $ref: "#/components/parameters/DeviceEpoch"
+        - {name: message_id, in: query, description: "Fails with 404 unless the entry has it", schema: {type: string}}
+        - {name: Idempotency-Key, in: header, description: A repeat returns the first answer and saves nothing, schema: {type: string, maxLength: 255}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [destination]
+              additionalProperties: false
+              properties:
+                destination: {type: string, description: Neither the sender nor the destination of the received note}
+                priority: {enum: [urgent, routine], description: "Default: that of the received note"}
+                ttl_s: {type: number, exclusiveMinimum: 0, maximum: 31536000, description: "Default: 3 days if urgent, otherwise 7"}
+                comment: {type: string, description: "It is saved in the same commit, as a reply to the onward note"}
+                author: {type: string, maxLength: 100, description: Who wrote the comment}
+      responses:
+        "201":
+          description: The onward note is saved
+          content: {application/json: {schema: {$ref: "#/components/schemas/Message"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/inbox/{index}/accept:
     post:
@@ -457,9 +527,10 @@ paths:
   /v1/inbox/messages/{message_id}:
     get:
       operationId: getInboxEntryById
-      summary: Get the latest entry of a received note that is not deleted.
+      summary: Get the latest entry of a received note.
       parameters:
         - $ref: "#/components/parameters/MessageId"
+        - {name: deleted, in: query, description: Also find a deleted note, schema: {type: boolean}}
       responses:
         "200":
           description: The entry
@@ -890,6 +961,8 @@ paths:
                 required: [unopened_count, due]
                 properties:
                   unopened_count: {type: integer, description: Includes the alerts that have rung}
+                  unseen_count: {type: integer, description: The urgent notes that wait for a person}
+                  last_unseen_index: {type: integer, description: "The inbox index of the latest of them, or 0"}
                   due:
                     type: array
                     items:
@@ -1016,6 +1089,29 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Trips"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/data-budget:
+    put:
+      operationId: setDataBudget
+      summary: Set how much mobile data this device may use in 30 days, in place of the programme's limit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [megabytes]
+              properties:
+                megabytes: {type: integer, minimum: 0, maximum: 1000000, description: With 0 it uses no billed network}
+      responses:
+        "200": {$ref: "#/components/responses/Uplink"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: resetDataBudget
+      summary: Return to the programme's limit on mobile data.
+      responses:
+        "200": {$ref: "#/components/responses/Uplink"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/fleet:
     get:
       operationId: getFleet
@@ -1036,6 +1132,7 @@ paths:
                   headquarters: {type: string}
                   threshold_s: {type: integer}
                   csv_path: {type: string, description: Needs no token}
+                  roster_conflicts: {$ref: "#/components/schemas/RosterConflicts"}
                   villages: {type: array, items: {$ref: "#/components/schemas/FleetVillage"}}
                   assignments: {type: array, items: {$ref: "#/components/schemas/FleetAssignment"}}
                   devices: {type: array, items: {$ref: "#/components/schemas/FleetDevice"}}
@@ -1052,6 +1149,46 @@ paths:
       responses:
         "200":
           description: One row for each device
+          content: {text/csv: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet/referrals:
+    get:
+      operationId: getReferrals
+      summary: Count the urgent referrals of each village by month, the latest first. 409 unless this device is headquarters.
+      parameters:
+        - $ref: "#/components/parameters/FleetVillage"
+        - {name: month, in: query, description: "Such as 2027-03. Default: every month since the first referral", schema: {type: string}}
+      responses:
+        "200":
+          description: The monthly figure
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [csv_path, months]
+                properties:
+                  csv_path: {type: string, description: Needs no token}
+                  months:
+                    type: array
+                    items:
+                      type: object
+                      required: [month, villages]
+                      properties:
+                        month: {type: string}
+                        total: {$ref: "#/components/schemas/ReferralRow"}
+                        villages: {type: array, items: {$ref: "#/components/schemas/ReferralRow"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet/referrals/csv:
+    get:
+      operationId: exportReferrals
+      summary: Get the villages of getReferrals as CSV for a spreadsheet.
+      parameters:
+        - $ref: "#/components/parameters/FleetVillage"
+        - {name: month, in: query, schema: {type: string}}
+        - {name: key, in: query, description: "From csv_path, in place of the token", schema: {type: string}}
+      responses:
+        "200":
+          description: One row for each month and village
           content: {text/csv: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/damage:
@@ -1091,7 +1228,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: importRoster
-      summary: Import a signed roster.bin. Its new entries spread at contacts.
+      summary: Merge a signed roster.bin. Its new entries spread at contacts.
       requestBody:
         required: true
         content: {application/octet-stream: {}}
@@ -1101,13 +1238,35 @@ paths:
   /v1/roster/entries:
     get:
       operationId: listRosterEntries
-      summary: List the next 100 signed entries, with which a restored programme catches up.
+      summary: List the next 100 signed entries, from which a laptop gets what it lacks.
       parameters:
-        - {name: after, in: query, description: A roster version, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: after, in: query, description: How many entries to skip, schema: {type: integer, minimum: 0, default: 0}}
       responses:
         "200":
-          description: The entries in base64, by version
+          description: The entries in base64, in this device's order
           content: {application/json: {schema: {type: object, required: [entries], properties: {entries: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/roster/invitations/{key_id}:
+    parameters:
+      - {name: key_id, in: path, required: true, description: "The id of a laptop's key", schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
+    get:
+      operationId: getInvitations
+      summary: Get the encrypted invitations that `vikela program push` has left on this device.
+      responses:
+        "200":
+          description: The data in base64, which is empty if there are none
+          content: {application/json: {schema: {type: object, required: [digest, data], properties: {digest: {type: string}, data: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: replaceInvitations
+      summary: Replace them with up to 6 MiB, or get 409 if their digest is no longer `replaces`.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [data, replaces], properties: {data: {type: string}, replaces: {type: string}}}}}
+      responses:
+        "200":
+          description: The new digest
+          content: {application/json: {schema: {type: object, required: [digest], properties: {digest: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/catalog/changes:
     get:
@@ -1195,6 +1354,7 @@ components:
                 properties:
                   publisher: {type: string}
                   reason: {type: string}
+              patient: {type: string, description: "The field vikela_patient, or one with a usual name for a patient, or else instance_name"}
               instance_name: {type: string, description: "The submission's meta/instanceName"}
               is_correction: {const: true, description: "It is an edit of an earlier submission, even if the note has no `corrects`"}
               version_matches: {type: boolean, description: Equals form_available}
@@ -1257,6 +1417,11 @@ components:
               delivered_count: {type: integer, description: The other notes whose receipt has arrived meanwhile}
               attachment_bytes: {type: integer}
               pending_attachment_bytes: {type: integer}
+    Uplink:
+      description: The uplinks after the change
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Uplink"}
     Trips:
       description: The declared trips, by departure
       content:
@@ -1273,8 +1438,9 @@ components:
                   properties:
                     village: {type: string}
                     departure_in_s: {type: integer, description: Negative after the departure}
+                    relay: {$ref: "#/components/schemas/Member", description: "The village's relay, which the traveller should pass as she leaves"}
     Roster:
-      description: The roster; after an import, only its version
+      description: The roster, or the result of an import
       content:
         application/json:
           schema:
@@ -1284,7 +1450,11 @@ components:
               version: {type: integer}
               current: {type: boolean, description: False while a reset device may have forgotten a change}
               retention_s: {type: [integer, "null"], description: "The programme's retention period; null keeps every note"}
-              devices: {type: array, items: {$ref: "#/components/schemas/Member"}}
+              devices: {type: array, items: {$ref: "#/components/schemas/Member"}, description: In order of enrolment}
+              entry_count: {type: integer, description: After an import}
+              digest: {type: string, description: "After an import: as roster_digest"}
+              conflicts: {$ref: "#/components/schemas/RosterConflicts"}
+              other_pages: {type: array, items: {type: integer}, description: "After an import: the values of `after` that list the entries which the file lacks"}
     Problem:
       description: RFC 9457 problem details
       content:
@@ -1323,6 +1493,57 @@ components:
       description: The string "everyone", or villages of the roster; an empty array is nobody.
       pattern: "^everyone$"
       items: {type: string}
+    OnwardKind:
+      description: A referral that was sent onward, or a reply to one that a device wrote. That has late attachments, or warns of a change of the original.
+      enum: [referral, attachments, disputed, corrected, retracted]
+    Origin:
+      type: object
+      description: Who first wrote a referral that was sent onward
+      required: [sender, sender_name, sender_village, sender_status, verified, attachments]
+      properties:
+        sender: {type: string}
+        sender_name: {type: string}
+        sender_village: {type: string}
+        sender_status: {enum: [enrolled, replaced, retired, revoked, unverified]}
+        sender_clock: {type: string, format: date-time}
+        author: {type: string}
+        verified: {type: boolean, description: "The signature of sender covers the body and these fields. Otherwise the note's own sender only states them"}
+        attachments:
+          type: array
+          description: Those that the original was saved with. Some may still have to follow
+          items: {type: object, properties: {name: {type: string}, sha256: {type: string}}}
+    ReferralState:
+      enum: [handled, seen, accepted, did_not_arrive, arrived, sent_onward, completed]
+      description: "Each subsumes those before it. handled: a program may have marked, answered or deleted the note. seen: a person has it. The others are outcomes"
+    NoteStatus:
+      type: object
+      required: [state, statements]
+      properties:
+        state:
+          description: "The highest state that is not replaced. unseen, only in the outbox: the urgent note has arrived, and no statement has come back"
+          oneOf: [{$ref: "#/components/schemas/ReferralState"}, {const: unseen}]
+        statements:
+          type: array
+          description: In ascending order of state
+          items:
+            type: object
+            required: [status_id, state, set_by, set_by_name, set_at]
+            properties:
+              status_id: {type: string}
+              state: {$ref: "#/components/schemas/ReferralState"}
+              set_by: {type: string, description: A device id}
+              set_by_name: {type: string, description: "Its present name. A rename is no change in /v1/changes"}
+              stated_at: {type: string, description: "The address that made it, if the note was sent onward to that. Only that can correct it"}
+              stated_at_name: {type: string}
+              sent_to: {type: string, description: The destination of the onward note that a sent_onward statement stands for}
+              sent_to_name: {type: string}
+              set_at: {type: string, format: date-time, description: By that device's clock}
+              instructions: {type: string, description: Absent once the statement is replaced or the note is deleted}
+              instructions_erased: {const: true, description: "The statement had instructions, but a deletion at either end has erased them"}
+              follow_up_date: {type: string, format: date}
+              replaced_by: {type: string, description: The status_id of its correction}
+              delivered: {type: boolean, description: "In the inbox, of an outcome: the note's sender has confirmed it"}
+              followed_up: {type: boolean, description: In the outbox}
     MessageState:
       description: A late receipt turns any state into delivered.
       enum: [saved, delivered, expired_unconfirmed, undeliverable, cancelled]
@@ -1331,6 +1552,8 @@ components:
       required: [message_id, incarnation, sequence, state]
       properties:
         message_id: {type: string}
+        status: {$ref: "#/components/schemas/NoteStatus"}
+        follow_up_date: {type: string, format: date, description: The earliest follow-up that is not done}
         incarnation: {type: integer}
         sequence: {type: integer}
         state: {$ref: "#/components/schemas/MessageState"}
@@ -1340,6 +1563,7 @@ components:
         dismissed: {type: boolean, description: A person has dismissed the warning about it}
         location: {enum: [only_here, unconfirmed, exported, carried], description: "In state saved: no other device holds a copy; one may, but none confirmed it; it is in a file; a device confirmed a copy"}
         taken_by: {type: array, items: {$ref: "#/components/schemas/Member"}, description: "In state saved: the devices that confirmed a stored copy, the latest first"}
+        advice: {$ref: "#/components/schemas/Advice"}
         exported_at: {type: string, format: date-time, description: "In state saved: its first export to a file"}
         replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired, its sender was revoked or replaced, or the facility was closed, with no word from a second; the facility had only one"}
         loss_suspected: {type: boolean, description: "With replication, unless confirmed: every disk that is known to have the note, or one with an attachment, is lost; or it is unconfirmed, and the second receipt is long overdue. A list has such a note even if retention has erased it."}
@@ -1351,6 +1575,8 @@ components:
         corrected_by: {type: string, description: The message_id of the latest correction that replaces it at its destination}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
+        onward: {$ref: "#/components/schemas/OnwardKind"}
+        origin: {$ref: "#/components/schemas/Origin"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
         corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         retracted_by: {type: string, description: The message_id of the retraction of this note}
@@ -1389,6 +1615,8 @@ components:
         state: {$ref: "#/components/schemas/MessageState"}
         in_reply_to: {type: string}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
+        onward: {$ref: "#/components/schemas/OnwardKind"}
+        origin: {$ref: "#/components/schemas/Origin"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
         corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
@@ -1421,6 +1649,7 @@ components:
       required: [index, kind, sender, incarnation, sequence, message_id, body_base64]
       properties:
         index: {type: integer, minimum: 1}
+        status: {$ref: "#/components/schemas/NoteStatus"}
         kind: {enum: [message, gap, quarantined, elsewhere, deleted], description: "elsewhere: another member of the facility has shown the note"}
         reason: {enum: [expired, damaged], description: Of a gap}
         sender: {type: string}
@@ -1434,6 +1663,8 @@ components:
         forwarded_here: {const: true, description: "A forwarder on this device has set forwarded, for which the other members' retention waits"}
         possibly_forwarded: {const: true, description: "A post of the note got no answer, and the note was then withheld"}
         set_aside: {type: object, description: A records system refused the entry, required: [reason], properties: {reason: {type: string}}}
+        failing: {type: object, description: "A records system keeps failing on the entry, and its sender's later posts wait. The filter set_aside lists it", required: [reason], properties: {reason: {type: string}}}
+        undecided: {const: true, description: A deleted correction that is to be accepted or rejected}
         sender_status: {enum: [enrolled, replaced, retired, revoked, unverified], description: Of the handset that wrote the note}
         incarnation: {type: integer, description: The sender's}
         epoch: {type: integer, description: The sender's; a sequence is unique within it. 0 in an elsewhere entry whose epoch is unknown}
@@ -1464,15 +1695,18 @@ components:
         quarantined_body_base64: {type: string, description: "The body of a quarantined note, whose body_base64 is null"}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
+        onward: {$ref: "#/components/schemas/OnwardKind"}
+        origin: {$ref: "#/components/schemas/Origin"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
         corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
         retracted_by: {type: string, description: The message_id of the retraction of this note}
         disputed_by: {type: string, description: "The message_id of a revoked handset's retraction of this note, which no person has accepted or rejected. Show a warning, and do not forward the note"}
         rejected_retraction: {type: string, description: The message_id of a retraction of this note that a person has rejected}
         retraction_decision: {type: integer, description: "Grows with each decision about that retraction, and is equal on every member"}
-        disputed_correction: {type: string, description: The message_id of a revoked handset's undecided correction of this note}
+        disputed_correction: {type: string, description: The message_id of a quarantined, undecided correction of this note}
         rejected: {const: true, description: A person has rejected this note or retraction}
         corrected_by: {type: string, description: The message_id of the latest note that replaces this one}
+        origin_warning: {enum: [disputed, corrected, retracted], description: The facility that sent this note onward has reported that change of the original}
         missing_correction: {type: string, description: "The message_id of a correction of this note that was held back, and is not in this inbox"}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
@@ -1504,6 +1738,7 @@ components:
         withdrawal: {type: object, properties: {publisher: {type: string}, reason: {type: string}, later_version_only: {const: true, description: "A later version was withdrawn, which marks no submission of this one"}}}
         content_type: {type: string, description: "By a known extension. Otherwise the content call detects it"}
         conflicts_with: {type: array, items: {type: string}, description: Other live content under this name}
+        scope: {enum: [nation, district, other_district], description: "Whose catalog has it; other_district after a move or an import"}
         published_last: {type: boolean, description: This device published it after its own versions in conflicts_with}
         name: {type: string}
         publisher: {type: string}
@@ -1522,12 +1757,43 @@ components:
         publisher: {type: boolean}
         revoked: {type: boolean}
         retired: {type: boolean, description: "In the roster only: it is `revoked` because it was returned"}
+        district: {type: string, description: "In the roster only, if it has one"}
         kind: {enum: [device, facility], description: In the roster only}
         members: {type: array, items: {type: string}, description: The devices that receive a facility's notes}
         aliases: {type: array, items: {type: string}, description: Device ids whose new notes go to this facility}
         taken_at: {type: string, format: date-time, description: "In taken_by: the latest confirmation, by this handset's clock"}
         probability: {type: number, description: Of a predicted contact within 24 hours}
         expected_in_s: {type: integer, description: Until a predicted contact's usual time}
+    Advice:
+      type: object
+      description: "What would speed up an urgent note that has no receipt and no live path. Absent if nothing is known to beat waiting. It changes with time, and causes no entry in the change feed."
+      required: [visits]
+      properties:
+        visits:
+          type: array
+          description: At most two devices of the sender's village to hand the note over to, the fastest first
+          items:
+            type: object
+            required: [device, reason]
+            properties:
+              device: {$ref: "#/components/schemas/Member"}
+              reason: {enum: [recipient, relay, route, signal], description: "It receives the note; much of the village passes it; it has a faster route by carriers; it has one through a hub"}
+        last_signal:
+          type: object
+          description: Present if a signal would help, and this device had one in the last five weeks
+          properties:
+            age_s: {type: integer, description: "To within half an hour; absent if the device's clocks cannot tell"}
+            near: {$ref: "#/components/schemas/Member", description: A device that was met within ten minutes of it}
+    RosterConflicts:
+      type: array
+      description: The first 100 of what a coordinator must resolve after laptops worked apart
+      items:
+        type: object
+        required: [kind, device_id, message]
+        properties:
+          kind: {enum: [shared_index, ambiguous_id, duplicate_id, similar_id, merged_facility, concurrent_withdrawal, concurrent_replacement, void_withdrawal, facility_key, empty_facility]}
+          device_id: {type: string}
+          message: {type: string}
     FleetVillage:
       type: object
       required: [village, state, device_count, state_counts, pending_count, urgent_pending_count]
@@ -1543,6 +1809,7 @@ components:
         pending_count: {type: integer}
         urgent_pending_count: {type: integer}
         urgent_failed_count: {type: integer, description: "Urgent notes that expired or were undeliverable in about the last 30 days, and were not sent again"}
+        urgent_unseen_count: {type: integer, description: "Referrals of about the last 30 days that have arrived, and are overdue because nobody has seen them"}
         oldest_pending_s: {type: integer, description: The age that the oldest reported note has now}
     FleetDevice:
       type: object
@@ -1561,13 +1828,37 @@ components:
         pending_count: {type: integer, description: Own notes without a receipt}
         urgent_pending_count: {type: integer}
         urgent_failed_count: {type: integer, description: "Urgent notes that expired or were undeliverable in about the last 30 days, and were not sent again"}
+        urgent_unseen_count: {type: integer, description: "Referrals of about the last 30 days that have arrived, and are overdue because nobody has seen them"}
         oldest_pending_s: {type: integer, description: The age that the oldest reported note has now}
         receipt_delay_s: {type: integer, description: The moving average of the time from sending to receipt}
         relayed_count: {type: integer}
         version: {type: string}
         roster_version: {type: integer}
+        modems: {$ref: "#/components/schemas/Modems"}
         received: {type: boolean, description: It has confirmed the selected assignment}
         opened: {type: boolean, description: The selected alert was opened on it}
+    ReferralRow:
+      type: object
+      required: [sent, delivered, seen, arrived, failed, device_count, missing_count, missing_devices]
+      properties:
+        village: {type: string, description: Absent in a total}
+        sent: {type: integer}
+        shown_2h_min: {type: integer, description: The referrals that are proved to have been shown within 2 hours}
+        shown_2h_max: {type: integer, description: Adds those whose time of arrival is uncertain}
+        shown_6h_min: {type: integer}
+        shown_6h_max: {type: integer}
+        shown_24h_min: {type: integer}
+        shown_24h_max: {type: integer}
+        delivered: {type: integer}
+        seen: {type: integer}
+        arrived: {type: integer, description: "The patient arrived, was sent onward or was completed"}
+        failed: {type: integer, description: "Expired or undeliverable, with no receipt or status"}
+        device_count: {type: integer}
+        missing_count: {type: integer, description: The devices whose referrals may be missing from the counts}
+        missing_devices:
+          type: array
+          maxItems: 20
+          items: {type: object, properties: {device_id: {type: string}, name: {type: string}}}
     FleetAssignment:
       type: object
       required: [id, kind, label, selected, device_count, received_count, villages]
@@ -1599,6 +1890,44 @@ components:
         kind: {enum: [inbox_entry, held_back_note, dropped_notes, outbox_note, relayed_note, attachment, file, catalog, roster, draft, store]}
         id: {type: string, description: "An inbox index, message id, SHA-256, sender, publisher or roster version; empty if unknown"}
         recoverable: {type: boolean, description: "Whether the device rebuilt the item, or gets it again from a peer"}
+    Uplink:
+      type: object
+      properties:
+        configured: {type: boolean, description: Whether the device has a hub or another site to connect to}
+        network: {type: boolean}
+        billed: {type: boolean, description: Whether the present network counts towards the budget}
+        connected_to: {type: array, items: {type: string}, description: The ids of the hubs and sites that it has an uplink to}
+        session_count: {type: integer, description: "Open uplinks, accepted ones included"}
+        used_bytes: {type: integer, description: "An estimate, with headers, of the billed bytes of the last 30 days"}
+        budget_bytes: {type: integer}
+        program_budget_bytes: {type: integer}
+        budget_overridden: {type: boolean, description: Whether setDataBudget has replaced the programme's limit}
+        state: {enum: [normal, notes_only, urgent_only, empty], description: What the rest of the budget pays for}
+    Modems:
+      type: array
+      description: A gateway's narrowband modems, in the order of its options. A fleet report has only the required values and outage_s, rounded.
+      items:
+        type: object
+        required: [connected, load_percent, links]
+        properties:
+          connected: {type: boolean, description: False while the node cannot reach the modem}
+          load_percent: {type: integer, description: Of the airtime that the duty cycle allowed in about the last hour}
+          bits_per_s: {type: integer, description: The rate at which airtime is counted}
+          duty_cycle: {type: number}
+          links:
+            type: array
+            items:
+              type: object
+              required: [peer, working, loss_percent, queued_count]
+              properties:
+                peer: {type: string, description: The id of the other gateway}
+                working: {type: boolean}
+                outage_s: {type: integer, description: How long the peer has not answered}
+                silence_s: {type: integer, description: The time since the peer's last frame}
+                loss_percent: {type: integer, description: The share of the frames to the peer that had to be repeated}
+                queued_count: {type: integer, description: Notes and statuses that wait for the link}
+                queued_bytes: {type: integer}
+                oldest_queued_s: {type: integer}
     Status:
       type: object
       required: [device_id, incarnation, battery, storage, queues, radio, neighbors, predicted_contacts]
@@ -1615,6 +1944,9 @@ components:
         clone_detected: {type: boolean, description: Another copy of this data directory ran in the last week}
         notes_locked: {type: boolean, description: "The handset knows that it is revoked. Calls on notes and drafts get 403 with the code notes_locked, and sent notes are listed without content"}
         roster_version: {type: integer}
+        roster_digest: {type: string, description: Equal on devices that have the same roster}
+        roster_index: {type: integer, description: This device's number in the roster}
+        roster_conflicts: {$ref: "#/components/schemas/RosterConflicts"}
         roster_current: {type: boolean, description: False after a wipe or restore until a push or two peers have supplied the roster}
         protocol_errors:
           type: object
@@ -1625,6 +1957,8 @@ components:
             withdrawn_handset, duplicate_identity (a copy of this data directory), malformed_data and
             inactivity_timeout
         last_protocol_error: {type: string, description: "For malformed data, names the peer and the channel"}
+        uplink: {$ref: "#/components/schemas/Uplink"}
+        modems: {$ref: "#/components/schemas/Modems"}
         battery:
           type: object
           properties:

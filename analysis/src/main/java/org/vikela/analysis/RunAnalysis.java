@@ -27,6 +27,7 @@ import org.vikela.history.HistoryRecord.RowUnsubmitted;
 import org.vikela.history.HistoryWriter;
 import org.vikela.history.ReplayerDisk;
 import org.vikela.history.RunInputs;
+import org.vikela.scenario.Micros;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.OracleTimes;
 
@@ -62,10 +63,7 @@ public final class RunAnalysis {
       try (HistoryWriter writer = HistoryWriter.open(historyDirectory, "unsubmitted")) {
         unsubmitted.forEach(writer::append);
       }
-      RunInputs.write(
-          Reduction.resolveDirectory(outputDirectory), RunInputs.read(historyDirectory));
-      copyDisks(historyDirectory, resolveDisksFile(outputDirectory));
-      return writeReduction(reduction, Reduction.resolveFile(outputDirectory));
+      return writeReduction(reduction, outputDirectory);
     }
 
     MergedRun merged = RunMerger.mergeReductions(checked.getRun(), Stream.of(reduction));
@@ -73,6 +71,31 @@ public final class RunAnalysis {
     writeMergedFiles(merged, reported, outputDirectory);
     HtmlReport.writeReport(List.of(reported), outputDirectory);
     return RunVerdict.of(Digest.formatRun(reported.summary()), merged.findings());
+  }
+
+  /**
+   * Writes only the reduction of one machine of several. It adds nothing to the history, as the run
+   * may resume.
+   *
+   * @param reachedMicros the time of the machine's earliest device
+   */
+  public static RunVerdict analyzeStoppedMachine(
+      Path outputDirectory,
+      Scenario slice,
+      OracleTimes times,
+      double wallSeconds,
+      long reachedMicros) {
+    CheckedHistory checked =
+        CheckedHistory.load(List.of(HistoryFormat.resolveDirectory(outputDirectory)));
+    checked
+        .getFindings()
+        .addUnchecked(
+            "machines that were stopped on day "
+                + (reachedMicros / Micros.PER_DAY + 1)
+                + ", after that time; the notes that they did not get to count as undelivered",
+            1);
+    HostFigures figures = new Measurement(checked, slice, times).computeFigures(wallSeconds);
+    return writeReduction(Reduction.of(checked).withFigures(figures), outputDirectory);
   }
 
   /** Deletes the files that {@link #analyzeRun} writes, beginning with {@code summary.json}. */
@@ -107,6 +130,7 @@ public final class RunAnalysis {
     csvFiles.writeStateSamples(checked.getHistory());
     if (checked.getHistory().isWholeRun()) {
       csvFiles.writeNotes(measurement.getNotes());
+      csvFiles.writeUrgentPhases(measurement.computeUrgentPhases());
       csvFiles.writePeriods(measurement.computePeriods());
       csvFiles.writeLateNotes(measurement.getLateNotes(), checked.getHistory());
     }
@@ -116,13 +140,18 @@ public final class RunAnalysis {
     CsvFiles csvFiles = new CsvFiles(outputDirectory);
     csvFiles.writeDevices(merged.devices().values());
     csvFiles.writeGatherings(merged.gatherings());
+    csvFiles.writeLinks(merged);
     csvFiles.writeFileFailures(merged);
     Json.writeFile(outputDirectory.resolve(Details.FILE_NAME), reported.details());
     Json.writeFile(outputDirectory.resolve(Summary.FILE_NAME), reported.summary());
   }
 
   /** Completeness is judged when the machines are merged. */
-  private static RunVerdict writeReduction(Reduction reduction, Path file) {
+  private static RunVerdict writeReduction(Reduction reduction, Path outputDirectory) {
+    Path historyDirectory = HistoryFormat.resolveDirectory(outputDirectory);
+    RunInputs.write(Reduction.resolveDirectory(outputDirectory), RunInputs.read(historyDirectory));
+    copyDisks(historyDirectory, resolveDisksFile(outputDirectory));
+    Path file = Reduction.resolveFile(outputDirectory);
     reduction.write(file);
     long violationCount = reduction.findings().countViolations();
     return new RunVerdict(

@@ -155,6 +155,16 @@ class DurabilityCheckTest extends CheckFixture {
   }
 
   @Test
+  void acceptsADeferredWipeInAStepWhoseReplyWasLost() {
+    history.addFault(SENDER, 3, FaultKind.CRASH, 20);
+    history.addFault(SENDER, 11, FaultKind.DISK_WIPE, 0.1);
+    history.saveNote(1, 18);
+    history.addCommit(SENDER, 18, new Fenced(9, true));
+
+    assertNoViolation();
+  }
+
+  @Test
   void detectsASecondFenceAfterOneDeferredWipe() {
     deferNoteAndWipe();
     history.addCommit(SENDER, 18, new Fenced(9, true));

@@ -9,25 +9,27 @@ import static org.vikela.analysis.HistoryBuilder.SENDER;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.analysis.finding.Rule;
 import org.vikela.analysis.reduce.Reduction;
+import org.vikela.analysis.scan.DeviceResult;
 import org.vikela.analysis.scan.InboxEntry;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.history.CommitEvent.TokenCause;
 import org.vikela.history.CommitEvent.TokensChanged;
+import org.vikela.history.codec.RecordCodec;
+import org.vikela.history.codec.ValueCodec;
 import org.vikela.scenario.FaultKind;
 
 /** Violations that span machines are found in the reductions too. */
@@ -84,18 +86,20 @@ class ReductionTest extends CheckFixture {
     }
   }
 
-  @Test
-  void readsVersion4WhichLacksTheLastTwoLists() throws IOException {
+  /** Both versions lack the devices' utilities, and version 4 the last two lists. */
+  @ParameterizedTest
+  @CsvSource({"4, 2", "5, 0"})
+  void readsEarlierVersions(int version, int missingListCount) throws IOException {
+    ValueCodec omitted = new ValueCodec((value, output) -> {}, input -> input);
+    RecordCodec<Reduction> codec =
+        new RecordCodec<>(List.of(Reduction.class), Map.of(DeviceResult.Utilities.class, omitted));
     List<Path> directories = history.reduceOutputs(directory);
     for (Path reduced : directories) {
       Path file = reduced.resolve(Reduction.FILE_NAME);
-      byte[] content;
-      try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
-        content = input.readAllBytes();
-      }
-      content[0] = 4;
+      byte[] content = codec.encodeAll(List.of(Reduction.read(file)));
       try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
-        output.write(content, 0, content.length - 2);
+        output.write(version);
+        output.write(content, 0, content.length - missingListCount);
       }
     }
 

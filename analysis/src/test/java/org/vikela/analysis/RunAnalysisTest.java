@@ -70,6 +70,15 @@ class RunAnalysisTest {
         2,refused,,,,0,
         3,saved,720000,756036,,1,
         """);
+    assertThat(output.resolve("urgent_note_phases.csv"))
+        .hasContent(
+            """
+        row_index,time_s,copied_s,left_village_s,arrived_s,shown_s,oracle_s
+        0,3600,7203.6,10800,10800,10800,10800
+        1,36000,144000,144000,144000,144000,82800
+        2,360000,,,,,
+        3,720000,756036,756036,756036,756036,756000
+        """);
     assertThat(output.resolve("refused_rows.csv"))
         .hasContent("table,row_index,reason\nnotes.csv,2,disk full");
     assertThat(output.resolve("request_results.csv"))
@@ -90,6 +99,8 @@ class RunAnalysisTest {
 
     Map.ofEntries(
             Map.entry("violation_count", 0.0),
+            Map.entry("urgent_2h_share", 0.25),
+            Map.entry("urgent_6h_share", 0.25),
             Map.entry("urgent_24h_share", 0.5),
             Map.entry("urgent_24h_oracle_share", 0.75),
             Map.entry("avoidable_late_share", 0.25),

@@ -47,7 +47,7 @@ record AndroidHost(
 
   @Override
   @SuppressWarnings("AddressSelection") // The API must have one stable origin.
-  public ApiServer startServer(DeviceAccess device) throws IOException {
+  public ApiServer startServer(DeviceAccess device, AndroidRadio radio) throws IOException {
     List<Route> odkRoutes = OpenRosaRoutes.createRoutes(device, this::findOdkDestination);
     try {
       return ApiServer.start(new InetSocketAddress(API_HOST, ports.apiPort()), odkRoutes);

@@ -99,7 +99,7 @@ final class Notifications {
         .build();
   }
 
-  /** A repeated call replaces the notification silently. */
+  /** A repeated call replaces the notification, silently unless it is a reminder. */
   void showNotice(Notice notice) {
     Stream.of(manager.getActiveNotifications())
         .filter(shown -> shown.getId() == NOTICE_ID)
@@ -114,9 +114,18 @@ final class Notifications {
           case ALERT -> R.string.notice_alert;
           case WITHDRAWAL -> R.string.notice_withdrawal;
           case OVERDUE -> R.string.notice_overdue;
+          case UNSEEN -> R.string.notice_unseen;
+          case OUTCOME -> R.string.notice_outcome;
+          case FOLLOW_UP -> R.string.notice_follow_up;
         };
     int textId =
-        notice.kind() == Notice.Kind.OVERDUE ? R.string.notice_destination : R.string.notice_sender;
+        switch (notice.kind()) {
+          case OVERDUE -> R.string.notice_destination;
+          case UNSEEN -> R.string.notice_open;
+          case OUTCOME, FOLLOW_UP -> R.string.notice_referred;
+          default -> R.string.notice_sender;
+        };
+    boolean reminder = notice.kind() == Notice.Kind.UNSEEN;
     Intent intent = MainActivity.createIntent(context, notice.fragment());
     manager.notify(
         notice.fragment(),
@@ -124,7 +133,9 @@ final class Notifications {
         createBuilder(NOTICE_CHANNEL, titleId, intent)
             .setContentText(context.getString(textId, notice.peerName()))
             .setCategory(Notification.CATEGORY_MESSAGE)
-            .setVisibility(Notification.VISIBILITY_PRIVATE)
+            .setVisibility(
+                reminder ? Notification.VISIBILITY_PUBLIC : Notification.VISIBILITY_PRIVATE)
+            .setOnlyAlertOnce(!reminder)
             .setPublicVersion(createBuilder(NOTICE_CHANNEL, titleId, intent).build())
             .setShowWhen(true)
             .setAutoCancel(true)

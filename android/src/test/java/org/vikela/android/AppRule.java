@@ -3,6 +3,7 @@ package org.vikela.android;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.robolectric.Shadows.shadowOf;
+import static org.vikela.android.fake.ThreadActivity.HANG_TIMEOUT;
 
 import android.bluetooth.BluetoothManager;
 import android.location.LocationManager;
@@ -18,6 +19,7 @@ import org.junit.runner.Description;
 import org.junit.runners.model.Statement;
 import org.robolectric.RuntimeEnvironment;
 import org.robolectric.shadows.ShadowLooper;
+import org.robolectric.shadows.ShadowSystemClock;
 import org.vikela.android.radio.RadioAccess;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.testing.TestNode;
@@ -85,9 +87,24 @@ public final class AppRule implements TestRule {
     waitUntil(() -> assertThat(application.getHandset().getState()).isEqualTo(expected));
   }
 
+  /**
+   * Like {@link #waitUntil}, and advances the clock while the threads are idle. A listening window
+   * therefore does not close while they wait for a core or the disk.
+   */
+  public void advanceClockUntil(ThrowingRunnable assertion) {
+    waitUntil(
+        () -> {
+          if (!application.threads.isAnyBusy()) {
+            ShadowSystemClock.advanceBy(Duration.ofMillis(10));
+          }
+          assertion.run();
+        });
+  }
+
   /** Runs the main looper until {@code assertion} passes. */
   public static void waitUntil(ThrowingRunnable assertion) {
     await()
+        .atMost(HANG_TIMEOUT)
         .pollInSameThread()
         .pollInterval(Duration.ofMillis(10))
         .untilAsserted(

@@ -233,11 +233,8 @@ public class DeviceServiceTest {
 
   private Notification waitForNotice(String tag) {
     ShadowNotificationManager shadow = shadowOf(notifications);
-    waitUntil(
-        () -> {
-          ShadowSystemClock.advanceBy(Duration.ofMillis(10));
-          assertThat(shadow.getNotification(tag, Notifications.NOTICE_ID)).isNotNull();
-        });
+    app.advanceClockUntil(
+        () -> assertThat(shadow.getNotification(tag, Notifications.NOTICE_ID)).isNotNull());
     return shadow.getNotification(tag, Notifications.NOTICE_ID);
   }
 

@@ -128,12 +128,10 @@ public class OutageTest {
         .getNetworkCallbacks()
         .forEach(callback -> callback.onAvailable(ShadowNetwork.newInstance(1)));
 
-    AppRule.waitUntil(
-        () -> {
-          ShadowSystemClock.advanceBy(Duration.ofMillis(10));
-          assertThat(clinic.client().getJson("/v1/fleet").findValuesAsText("outage_s"))
-              .containsExactly("21600");
-        });
+    app.advanceClockUntil(
+        () ->
+            assertThat(clinic.client().getJson("/v1/fleet").findValuesAsText("outage_s"))
+                .containsExactly("21600"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.vikela.android;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import org.vikela.android.fake.ThreadActivity;
 import org.vikela.android.store.MemoryKeystore;
 import org.vikela.android.store.WrappedKeyStorage;
 import org.vikela.node.testing.TestProgram;
@@ -14,6 +15,7 @@ public class TestVikelaApplication extends VikelaApplication {
   public final MemoryKeystore keystore = new MemoryKeystore();
   public final List<InetSocketAddress> peers = new ArrayList<>();
   public int apiPort;
+  final ThreadActivity threads = new ThreadActivity();
   private Handset handset;
 
   @Override
@@ -28,10 +30,15 @@ public class TestVikelaApplication extends VikelaApplication {
     return handset;
   }
 
-  /** Discards what a process holds in its heap. */
-  public synchronized void endProcess() {
+  /**
+   * Discards what a process holds in its heap. Its threads must not write beside the next one's.
+   */
+  public void endProcess() {
     getHandset().close();
-    handset = null;
+    threads.waitUntilIdle();
+    synchronized (this) {
+      handset = null;
+    }
     setServiceRunning(false);
   }
 }

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "benchmarks/run",
     description = {
       "Run the jobs of benchmarks/plan.toml that have no result for this commit. Once all have one,"
-          + " rewrite benchmarks/results.csv, docs/benchmarks.md and its charts.",
+          + " rewrite benchmarks/results.csv, benchmarks/results.md and its charts.",
       "To use several machines, give each its own --only, copy their DIR/results to one, and run"
           + " again there. A machine needs Linux, Python 3.11, 32 GB, and 4 GB for each core."
     })
@@ -122,7 +122,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
     out.println(
         "Wrote "
             + BenchmarkPage.writePage(
-                resultsFile, repository.resolve("benchmarks/page.md"), repository.resolve("docs")));
+                resultsFile,
+                repository.resolve("benchmarks/page.md"),
+                repository.resolve("benchmarks")));
     return ExitCode.OK;
   }
 

@@ -66,7 +66,7 @@ class BenchmarkCommandTest {
         .contains("FAILED village_vikela_1", "FAILED bad", "Finished good");
     assertThat(repository.resolve("runs/benchmarks/jobs/bad/stderr.log"))
         .hasContent("no such node");
-    assertThat(repository.resolve("docs")).doesNotExist();
+    assertThat(repository.resolve("benchmarks/results.md")).doesNotExist();
   }
 
   @ParameterizedTest

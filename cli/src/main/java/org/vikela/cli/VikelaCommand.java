@@ -3,9 +3,11 @@ package org.vikela.cli;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.vikela.cli.analysis.CheckCommand;
 import org.vikela.cli.analysis.ReportCommand;
 import org.vikela.cli.client.FleetCommand;
+import org.vikela.cli.client.ReferralsCommand;
 import org.vikela.cli.client.StatusCommand;
 import org.vikela.cli.client.TripCommand;
 import org.vikela.cli.client.library.AlertCommand;
@@ -22,6 +24,7 @@ import org.vikela.cli.client.note.InboxCommand;
 import org.vikela.cli.client.note.OutboxCommand;
 import org.vikela.cli.client.note.RetractCommand;
 import org.vikela.cli.client.note.SendCommand;
+import org.vikela.cli.device.BackupCommand;
 import org.vikela.cli.device.InspectCommand;
 import org.vikela.cli.device.NodeCommand;
 import org.vikela.cli.device.PinCommand;
@@ -30,19 +33,23 @@ import org.vikela.cli.device.RecoverCommand;
 import org.vikela.cli.plan.PlanCommand;
 import org.vikela.cli.run.CompareCommand;
 import org.vikela.cli.run.DemoCommand;
+import org.vikela.cli.run.MachinesCommand;
 import org.vikela.cli.run.ReplayCommand;
 import org.vikela.cli.run.SimulateCommand;
 import org.vikela.cli.scenario.ScenarioCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.UsageMessageSpec;
 
 /** The {@code vikela} command. Every subcommand gets {@code --help} and {@code --version}. */
 @Command(
     name = "vikela",
     description = "An offline message and file network for handsets without cell coverage.",
     synopsisSubcommandLabel = "COMMAND",
+    commandListHeading = "",
     exitCodeListHeading = "%nExit status:%n",
     exitCodeList = {"0:Success", "1:A promise violation or a failed run", "2:Bad input"},
     footerHeading = "%nExamples:%n",
@@ -53,40 +60,52 @@ import picocli.CommandLine.Model.CommandSpec;
       "  vikela simulate --help"
     })
 public final class VikelaCommand {
-  private static final List<Class<?>> SUBCOMMANDS =
+  private static final List<CommandGroup> GROUPS =
       List.of(
-          DemoCommand.class,
-          PlanCommand.class,
-          SimulateCommand.class,
-          ReplayCommand.class,
-          CompareCommand.class,
-          CheckCommand.class,
-          ReportCommand.class,
-          ScenarioCommand.class,
-          ProgramCommand.class,
-          NodeCommand.class,
-          InspectCommand.class,
-          RecoverCommand.class,
-          SendCommand.class,
-          CancelCommand.class,
-          RetractCommand.class,
-          InboxCommand.class,
-          OutboxCommand.class,
-          HandoverCommand.class,
-          ExportNoteCommand.class,
-          ImportNoteCommand.class,
-          ConversationCommand.class,
-          AttachmentsCommand.class,
-          PublishCommand.class,
-          FetchCommand.class,
-          LibraryCommand.class,
-          AlertCommand.class,
-          TripCommand.class,
-          StatusCommand.class,
-          FleetCommand.class,
-          PinCommand.class,
-          CompletionCommand.class,
-          HelpCommand.class);
+          new CommandGroup(
+              "Set up and run a programme",
+              DemoCommand.class,
+              PlanCommand.class,
+              ProgramCommand.class,
+              NodeCommand.class,
+              StatusCommand.class,
+              FleetCommand.class,
+              ReferralsCommand.class,
+              PinCommand.class,
+              BackupCommand.class,
+              RecoverCommand.class,
+              InspectCommand.class),
+          new CommandGroup(
+              "Notes",
+              SendCommand.class,
+              InboxCommand.class,
+              OutboxCommand.class,
+              ConversationCommand.class,
+              AttachmentsCommand.class,
+              CancelCommand.class,
+              RetractCommand.class,
+              HandoverCommand.class,
+              ExportNoteCommand.class,
+              ImportNoteCommand.class,
+              TripCommand.class),
+          new CommandGroup(
+              "Files and alerts",
+              PublishCommand.class,
+              FetchCommand.class,
+              LibraryCommand.class,
+              AlertCommand.class),
+          new CommandGroup(
+              "Simulation",
+              ScenarioCommand.class,
+              SimulateCommand.class,
+              ReplayCommand.class,
+              MachinesCommand.class,
+              CompareCommand.class,
+              CheckCommand.class,
+              ReportCommand.class),
+          new CommandGroup("Other", CompletionCommand.class, HelpCommand.class));
+  private static final List<Class<?>> SUBCOMMANDS =
+      GROUPS.stream().flatMap(group -> group.commands().stream()).toList();
 
   private VikelaCommand() {}
 
@@ -109,6 +128,9 @@ public final class VikelaCommand {
     CommandLine commandLine = new CommandLine(new VikelaCommand());
     subcommands.forEach(commandLine::addSubcommand);
     addStandardOptions(commandLine);
+    commandLine
+        .getHelpSectionMap()
+        .put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, VikelaCommand::renderGroups);
     ErrorHandler errorHandler = new ErrorHandler();
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -119,6 +141,10 @@ public final class VikelaCommand {
         .registerConverter(String.class, VikelaCommand::requireDecoded)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
+  }
+
+  private static String renderGroups(Help help) {
+    return GROUPS.stream().map(group -> group.renderList(help)).collect(Collectors.joining());
   }
 
   /** An unset shell variable must not stand for the working directory. */

@@ -91,6 +91,20 @@ class VikelaCommandTest {
     assertThat(errors.toString()).startsWith("vikela: ").contains("--help' for usage");
   }
 
+  @Test
+  void helpListsEachCommandOnceAndTheSimulatorsApart() {
+    assertThat(executeCommand("--help")).isZero();
+    assertThat(VikelaCommand.createCommandLine().getSubcommands().keySet())
+        .allSatisfy(name -> assertThat(output.toString()).containsOnlyOnce("\n  " + name + " "));
+    assertThat(output.toString()).containsSubsequence("  node ", "Simulation:", "  replay ");
+  }
+
+  @Test
+  void helpOfACommandListsItsOwnSubcommands() {
+    assertThat(executeCommand("program", "--help")).isZero();
+    assertThat(output.toString()).contains("Commands:", "  revoke ");
+  }
+
   private int executeCommand(String... arguments) {
     return VikelaCommand.createCommandLine()
         .setOut(new PrintWriter(output, true))

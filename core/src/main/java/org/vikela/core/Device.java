@@ -66,6 +66,10 @@ public final class Device {
   private boolean flashReleased;
 
   private long timersHeldUntilMicros = Long.MIN_VALUE;
+
+  /** When to try again after a step that failed even with its timers held. */
+  private long loadRetryMicros = Long.MIN_VALUE;
+
   private long commitFailureMicros;
   private long freeBytesAtFailure;
 
@@ -100,6 +104,11 @@ public final class Device {
    * changed state. A full store drops the open links and is otherwise survived.
    */
   public DeviceOutput step(Reading reading, List<RadioEvent> events) {
+    if (reading.monotonicMicros() < loadRetryMicros
+        && !events.isEmpty()
+        && events.stream().allMatch(Device::isUnsolicited)) {
+      return new DeviceOutput(Collections.emptyList(), loadRetryMicros, 0);
+    }
     try {
       // The events belong to links that a reload closes, so a repeated attempt gets none.
       Iterator<List<RadioEvent>> unhandled = List.of(events).iterator();
@@ -117,6 +126,7 @@ public final class Device {
     } catch (StoreFullException e) {
       long retryMicros = reading.monotonicMicros() + FULL_STORE_RETRY_MICROS;
       if (timersHeldUntilMicros == retryMicros) {
+        loadRetryMicros = retryMicros;
         return new DeviceOutput(List.of(new RadioCommand.Reset()), retryMicros, 0);
       }
       timersHeldUntilMicros = retryMicros;
@@ -124,6 +134,16 @@ public final class Device {
       freeBytesAtFailure = platform.store().getFreeBytes();
       return step(reading, Collections.emptyList());
     }
+  }
+
+  /**
+   * Returns whether {@code event} continues after a reset, so that it must not cause the next
+   * attempt to load, and with it the next reset.
+   */
+  private static boolean isUnsolicited(RadioEvent event) {
+    return event instanceof RadioEvent.NetworkChanged
+        || event instanceof RadioEvent.ModemChanged
+        || event instanceof RadioEvent.FrameHeard;
   }
 
   /**
@@ -219,6 +239,7 @@ public final class Device {
   }
 
   private DeviceOutput drainOutput(Kernel kernel) {
+    loadRetryMicros = Long.MIN_VALUE;
     DeviceOutput output = kernel.drainOutput(timersHeldUntilMicros);
     long sampleMicros = flashShortage.getNextSampleMicros(clock.getMonotonicMicros());
     return sampleMicros >= output.nextTimerMicros()
@@ -292,7 +313,11 @@ public final class Device {
         && platform.store().getFreeBytes() > freeBytesAtFailure) {
       commitBackoff.clearFailures();
     }
-    events.forEach(running.sessions()::onEvent);
+    for (RadioEvent event :
+        running.sessions().getUplinks().prepareHandshakes(events, platform.taskRunner())) {
+      running.uplinks().onEvent(event);
+      running.sessions().onEvent(event);
+    }
     Timers timers = running.kernel().getTimers();
     extendTimerHold(running.kernel());
     boolean timersHeld = clock.getMonotonicMicros() < timersHeldUntilMicros;

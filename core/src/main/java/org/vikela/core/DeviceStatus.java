@@ -9,6 +9,7 @@ import org.vikela.core.discovery.Neighbor;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DamageLog;
 import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.narrowband.GatewayStatus;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.session.ProtocolErrorLog;
 
@@ -96,6 +97,11 @@ public final class DeviceStatus {
     return discovery.hasSpareEnergy(EnergyUse.URGENT_NOTES)
         ? BatteryState.URGENT_ONLY
         : BatteryState.EMPTY;
+  }
+
+  /** Returns each narrowband modem that the host has reported, present or not. */
+  public List<GatewayStatus> listGateways() {
+    return features.messages().listGatewayStatuses();
   }
 
   public int getLinkCount() {

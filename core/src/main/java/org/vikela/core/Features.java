@@ -1,6 +1,7 @@
 package org.vikela.core;
 
 import java.util.Objects;
+import org.vikela.core.advice.Advisor;
 import org.vikela.core.app.Drafts;
 import org.vikela.core.app.FormArchive;
 import org.vikela.core.app.PinStore;
@@ -8,6 +9,7 @@ import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.fleet.Fleet;
 import org.vikela.core.identity.Identity;
+import org.vikela.core.identity.LaptopBackups;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Kernel;
@@ -17,6 +19,7 @@ import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.CommitBackoff;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.uplink.Uplinks;
 import org.vikela.core.witness.Witnesses;
 
 /** The parts of a running device, which it loads and discards together. */
@@ -24,9 +27,11 @@ record Features(
     Kernel kernel,
     Membership membership,
     Sessions sessions,
+    Uplinks uplinks,
     Witnesses witnesses,
     Discovery discovery,
     Routing routing,
+    Advisor advisor,
     Messages messages,
     FileLibrary files,
     Fleet fleet,
@@ -47,9 +52,11 @@ record Features(
     }
     Discovery discovery = new Discovery(kernel, membership, policies.listening().apply(kernel));
     Sessions sessions = new Sessions(kernel, membership, discovery, commitBackoff);
+    Uplinks uplinks = new Uplinks(kernel, membership, sessions, discovery);
     Witnesses witnesses = new Witnesses(kernel, identity.keys());
     sessions.register(Channel.WITNESS, witnesses);
-    Routing routing = new Routing(kernel, membership, sessions, policies.routing());
+    Routing routing = new Routing(kernel, membership, sessions, uplinks, policies.routing());
+    Advisor advisor = new Advisor(kernel.getClock(), membership, routing, uplinks);
     Drafts drafts = new Drafts(kernel.getTransaction());
     FormArchive forms = new FormArchive(kernel.getTransaction());
     Messages messages =
@@ -57,8 +64,10 @@ record Features(
             kernel,
             membership,
             sessions,
+            uplinks,
             discovery,
             routing,
+            advisor,
             forms,
             messageId -> drafts.hasReply(MessageIds.format(messageId)));
     FileLibrary files =
@@ -77,9 +86,11 @@ record Features(
         kernel,
         membership,
         sessions,
+        uplinks,
         witnesses,
         discovery,
         routing,
+        advisor,
         messages,
         files,
         fleet,
@@ -93,7 +104,10 @@ record Features(
         files,
         fleet,
         routing.getTrips(),
+        advisor,
+        uplinks,
         membership,
+        new LaptopBackups(kernel.getTransaction(), membership.getRoster()),
         drafts,
         forms,
         new PinStore(kernel, membership),

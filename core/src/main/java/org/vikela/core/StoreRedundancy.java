@@ -3,8 +3,11 @@ package org.vikela.core;
 import java.util.BitSet;
 import java.util.stream.Stream;
 import org.vikela.core.identity.StoredRosterLog;
+import org.vikela.core.message.OnwardUpdater;
 import org.vikela.core.message.SentCorrections;
+import org.vikela.core.message.inbox.ReceivedOnwardNotes;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.status.StatusReceiver;
 import org.vikela.core.migration.MigrationTables;
 
 /** Which values a host stores redundantly at any size, because nothing else can rebuild them. */
@@ -19,6 +22,10 @@ public final class StoreRedundancy {
             MessageTables.COPY,
             MessageTables.OUTBOX,
             SentCorrections.TABLE,
+            ReceivedOnwardNotes.TABLE,
+            OnwardUpdater.TABLE,
+            StatusReceiver.TABLE,
+            StatusReceiver.PACKED_TABLE,
             MessageTables.OUTBOUND_STREAM,
             MessageTables.INBOX,
             MessageTables.INBOUND_STREAM,

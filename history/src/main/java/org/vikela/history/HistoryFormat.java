@@ -40,7 +40,11 @@ public final class HistoryFormat {
               HistoryRecord.StateSampled.class,
               HistoryRecord.CommitsEnded.class,
               HistoryRecord.StaySkipped.class,
-              HistoryRecord.RowUnsubmitted.class));
+              HistoryRecord.RowUnsubmitted.class,
+              HistoryRecord.UplinkTotals.class,
+              HistoryRecord.ModemInstalled.class,
+              HistoryRecord.FrameTransmitted.class,
+              HistoryRecord.FramesArrived.class));
 
   /** Encodes the events of a commit. */
   public static final RecordCodec<CommitEvent> EVENTS =

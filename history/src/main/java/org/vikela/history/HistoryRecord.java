@@ -155,6 +155,41 @@ public sealed interface HistoryRecord {
       long peakStateBytes)
       implements DeviceRecord {}
 
+  /**
+   * What a device has sent and received on uplinks since the start, with headers; the latest record
+   * counts. A device with no such traffic has none.
+   */
+  record UplinkTotals(int device, long timeMicros, long byteCount) implements DeviceRecord {}
+
+  /** A device's narrowband modem, and the channel of {@code links.csv} that it is on. */
+  record ModemInstalled(int device, int modemIndex, String channel, double bitsPerSecond)
+      implements DeviceRecord {}
+
+  /** A narrowband modem transmitted a frame. {@code airMicros} includes the preamble. */
+  record FrameTransmitted(
+      int device, long startMicros, int modemIndex, long airMicros, int byteCount)
+      implements DeviceRecord {
+    public long getEndMicros() {
+      return startMicros + airMicros;
+    }
+  }
+
+  /**
+   * The frames of {@code sender} that reached a modem in the stay that ended at {@code timeMicros}.
+   *
+   * @param lostCount those that the link lost, or that came while the modem was off
+   * @param collidedCount the others that overlapped another frame or the modem's own
+   */
+  record FramesArrived(
+      int device,
+      long timeMicros,
+      int modemIndex,
+      int sender,
+      long heardCount,
+      long lostCount,
+      long collidedCount)
+      implements DeviceRecord {}
+
   /** The device has stopped, and {@code lastOrdinal} is that of its last commit, or 0. */
   record CommitsEnded(int device, long lastOrdinal) implements DeviceRecord {}
 

@@ -3,34 +3,33 @@ package org.vikela.node;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.Reading;
 import org.vikela.runtime.DeviceHost;
+import org.vikela.runtime.api.Metrics;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Route;
-import org.vikela.runtime.lan.LanRadio;
 import org.vikela.runtime.odk.OpenRosaRoutes;
 import org.vikela.runtime.server.ApiServer;
 
-/** A JVM process's clock, LAN radio and API socket. */
+/** A JVM process's clock, radio and API socket. */
 record LanHost(NodeSettings settings, BootClock clock, BatteryNotices batteryNotices)
-    implements DeviceHost<LanRadio> {
+    implements DeviceHost<NodeRadio> {
   @Override
-  public LanRadio openRadio() throws IOException {
+  public NodeRadio openRadio() throws IOException {
     try {
-      LanRadio radio = LanRadio.bind(settings.lan(), settings.device().radio());
-      radio.persistBattery(settings.dataDirectory().path().resolve("battery"));
-      return radio;
+      return new NodeRadio(settings);
     } catch (BindException e) {
       throw describeFailure("peer", settings.lan().address(), e);
     }
   }
 
   @Override
-  public Reading takeReading(LanRadio radio) {
+  public Reading takeReading(NodeRadio radio) {
     return new Reading(
         clock.getMicros(),
         System.currentTimeMillis(),
@@ -46,7 +45,7 @@ record LanHost(NodeSettings settings, BootClock clock, BatteryNotices batteryNot
   }
 
   @Override
-  public ApiServer startServer(DeviceAccess device) throws IOException {
+  public ApiServer startServer(DeviceAccess device, NodeRadio radio) throws IOException {
     String odkDestination = settings.odkDestination();
     if (odkDestination != null
         && device.query(services -> services.membership().findMember(odkDestination) == null)) {
@@ -55,12 +54,12 @@ record LanHost(NodeSettings settings, BootClock clock, BatteryNotices batteryNot
               "The ODK destination '{}' is not in this device's roster. Check its spelling; submissions are refused until a peer or 'vikela program push' brings it",
               odkDestination);
     }
-    List<Route> odkRoutes =
-        odkDestination == null
-            ? List.of()
-            : OpenRosaRoutes.createRoutes(device, this::findOdkDestination);
+    List<Route> routes = new ArrayList<>(List.of(Metrics.createRoute(radio::listMetrics)));
+    if (odkDestination != null) {
+      routes.addAll(OpenRosaRoutes.createRoutes(device, this::findOdkDestination));
+    }
     try {
-      return ApiServer.start(settings.apiAddress(), odkRoutes);
+      return ApiServer.start(settings.apiAddress(), routes);
     } catch (BindException e) {
       throw describeFailure("API", settings.apiAddress(), e);
     }

@@ -3,15 +3,14 @@ package org.vikela.node;
 import java.io.IOException;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.RunningDevice;
-import org.vikela.runtime.lan.LanRadio;
 import org.vikela.runtime.server.DeviceEndpoint;
 import org.vikela.runtime.store.FileKeyStorage;
 
-/** One enrolled device with its store, LAN radio and HTTP API. */
+/** One enrolled device with its store, LAN, uplinks and HTTP API. */
 public final class LanNode implements AutoCloseable {
-  private final RunningDevice<LanRadio> device;
+  private final RunningDevice<NodeRadio> device;
 
-  private LanNode(RunningDevice<LanRadio> device) {
+  private LanNode(RunningDevice<NodeRadio> device) {
     this.device = device;
   }
 

@@ -21,11 +21,32 @@ public record NodeSettings(
     DeviceSettings device,
     LanSettings lan,
     InetSocketAddress apiAddress,
-    @Nullable String odkDestination) {
+    @Nullable String odkDestination,
+    NetworkSettings network) {
   public NodeSettings {
     requireOutside("counter", counterDirectory, "data", dataDirectory.path());
     requireOutside("key", keyDirectory, "data", dataDirectory.path());
     requireOutside("key", keyDirectory, "counter", counterDirectory);
+  }
+
+  /** Creates the settings of a node whose network is always up, and not billed. */
+  public NodeSettings(
+      DataDirectory dataDirectory,
+      Path counterDirectory,
+      Path keyDirectory,
+      DeviceSettings device,
+      LanSettings lan,
+      InetSocketAddress apiAddress,
+      @Nullable String odkDestination) {
+    this(
+        dataDirectory,
+        counterDirectory,
+        keyDirectory,
+        device,
+        lan,
+        apiAddress,
+        odkDestination,
+        NetworkSettings.DEFAULT);
   }
 
   /** Throws an {@link IllegalArgumentException} if {@code directory} is within {@code other}. */

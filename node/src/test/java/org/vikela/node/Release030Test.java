@@ -95,8 +95,6 @@ class Release030Test {
 
   @Test
   void programDirectoryEnrolsADeviceThatOldOnesAccept() throws Exception {
-    // The archive has the same programme key in every run.
-    program.deleteRosterCopy();
     try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
       directory.enrollDevices(List.of(new Enrolment("imani", "Imani", "Maseno", false)));
     }

@@ -14,7 +14,7 @@ public interface DeviceHost<R extends Radio & AutoCloseable> {
   Reading takeReading(R radio);
 
   /** Binds the API's socket. The caller adds {@code device} to the server. */
-  ApiServer startServer(DeviceAccess device) throws IOException;
+  ApiServer startServer(DeviceAccess device, R radio) throws IOException;
 
   /**
    * Returns the id that gets ODK submissions, which the roster may still lack. Any thread may call

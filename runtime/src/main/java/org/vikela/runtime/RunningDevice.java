@@ -12,6 +12,7 @@ import org.vikela.core.Device;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.platform.Platform;
+import org.vikela.core.platform.ReceiptObserver;
 import org.vikela.runtime.api.note.SearchIndexer;
 import org.vikela.runtime.driver.Radio;
 import org.vikela.runtime.odk.QueuedSubmissionSender;
@@ -70,7 +71,7 @@ public final class RunningDevice<R extends Radio & AutoCloseable> implements Aut
           "The store in {} is old or empty, so the device took a new incarnation",
           directory.path());
     }
-    ApiServer server = host.startServer(driver);
+    ApiServer server = host.startServer(driver, radio);
     resources.push(server);
     endpoint = server.addRootDevice(directory.getOrCreateToken(), driver);
     driver.startDevice(
@@ -145,7 +146,12 @@ public final class RunningDevice<R extends Radio & AutoCloseable> implements Aut
     resources.push(store);
     store.keepRepairReserve();
     counter.mirrorRosterRecords(storage.directory().path().resolve("roster.changes"));
-    return new Platform(store, counter, new SecureRandom()::nextBytes);
+    return new Platform(
+        store,
+        counter,
+        new SecureRandom()::nextBytes,
+        ReceiptObserver.NONE,
+        tasks -> tasks.parallelStream().forEach(Runnable::run));
   }
 
   private static void closeAll(Deque<AutoCloseable> resources) {

@@ -23,6 +23,51 @@ public record ContactGraph(int deviceCount, List<Contact> contacts, List<Gatheri
     return deviceCount + gatherings.size();
   }
 
+  /**
+   * Returns this graph with {@code coverage} as further contacts, for a bound on delivery: a
+   * covered device meets every hub, and hubs always meet each other.
+   */
+  public ContactGraph addUplinks(List<Coverage> coverage, ScenarioHeader header) {
+    int[] hubs =
+        IntStream.range(0, deviceCount)
+            .filter(device -> header.devices().get(device).hub())
+            .toArray();
+    if (hubs.length == 0) {
+      return this;
+    }
+    List<Coverage> rows = new ArrayList<>(coverage);
+    for (int hub : hubs) {
+      rows.add(new Coverage(0, header.durationMicros() + 1, hub, Contact.DEFAULT_RATE));
+    }
+    Enrolments enrolments = new Enrolments(header.devices());
+    List<Contact> extended = new ArrayList<>(contacts);
+    for (Coverage row : rows) {
+      for (int hub : hubs) {
+        if (hub != row.device()) {
+          enrolments.clipContact(
+              new Contact(
+                  row.startMicros(), row.endMicros(), row.device(), hub, row.bytesPerSecond()),
+              extended::add);
+        }
+      }
+    }
+    Contact.sortAndMerge(extended);
+    return new ContactGraph(deviceCount, extended, gatherings);
+  }
+
+  /** Returns this graph with those {@code links} that pass any frame as further contacts. */
+  public ContactGraph addLinks(List<NarrowbandLink> links) {
+    if (links.isEmpty()) {
+      return this;
+    }
+    List<Contact> extended = new ArrayList<>(contacts);
+    links.stream()
+        .filter(link -> link.lossRate() < 1)
+        .forEach(link -> extended.add(link.toContact()));
+    Contact.sortAndMerge(extended);
+    return new ContactGraph(deviceCount, extended, gatherings);
+  }
+
   /** Returns the contacts and one edge per attendance, sorted by start time. */
   public List<Contact> buildEdges() {
     List<Contact> edges = new ArrayList<>(contacts);

@@ -20,6 +20,14 @@ record Enrolments(List<DeviceSpec> devices) {
     }
   }
 
+  void clipCoverage(Coverage row, Consumer<Coverage> consumer) {
+    Lifecycle lifecycle = devices.get(row.device()).lifecycle();
+    consumer.accept(
+        row.withInterval(
+            Math.max(row.startMicros(), lifecycle.enrolledMicros()),
+            Math.min(row.endMicros(), lifecycle.revokedMicros())));
+  }
+
   void clipAttendance(Attendance row, Consumer<Attendance> consumer) {
     Lifecycle lifecycle = devices.get(row.device()).lifecycle();
     long startMicros = Math.max(row.startMicros(), lifecycle.enrolledMicros());

@@ -12,6 +12,10 @@ import java.util.TreeMap;
  * @param gatherings sorted by start time
  * @param notes in row order, like the publications, requests and faults: not sorted by time
  * @param fileSizes the size in bytes of every title by file id, also in a slice
+ * @param coverage disjoint for each device and sorted by start time; of all devices, also in a
+ *     slice
+ * @param links disjoint for each pair and channel, and sorted by start time; of all devices, also
+ *     in a slice
  */
 public record Scenario(
     ScenarioHeader header,
@@ -22,7 +26,9 @@ public record Scenario(
     Map<String, Long> fileSizes,
     List<FileRequest> requests,
     List<Fault> faults,
-    List<PlannedTrip> trips) {
+    List<PlannedTrip> trips,
+    List<Coverage> coverage,
+    List<NarrowbandLink> links) {
   public Scenario {
     contacts = List.copyOf(contacts);
     gatherings = List.copyOf(gatherings);
@@ -32,9 +38,11 @@ public record Scenario(
     requests = List.copyOf(requests);
     faults = List.copyOf(faults);
     trips = List.copyOf(trips);
+    coverage = List.copyOf(coverage);
+    links = List.copyOf(links);
   }
 
-  /** Creates a scenario without trips. */
+  /** Creates a scenario without trips, coverage and links. */
   public Scenario(
       ScenarioHeader header,
       List<Contact> contacts,
@@ -44,7 +52,18 @@ public record Scenario(
       Map<String, Long> fileSizes,
       List<FileRequest> requests,
       List<Fault> faults) {
-    this(header, contacts, gatherings, notes, publications, fileSizes, requests, faults, List.of());
+    this(
+        header,
+        contacts,
+        gatherings,
+        notes,
+        publications,
+        fileSizes,
+        requests,
+        faults,
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   /** Returns all devices of the scenario, also in a slice. */

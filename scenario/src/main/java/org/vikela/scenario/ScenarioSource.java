@@ -22,6 +22,12 @@ public interface ScenarioSource {
 
   default void forEachAttendance(Consumer<Attendance> consumer) {}
 
+  /** Streams the coverage, unsorted and unmerged. */
+  default void forEachCoverage(Consumer<Coverage> consumer) {}
+
+  /** Streams the narrowband links, unsorted. */
+  default void forEachLink(Consumer<NarrowbandLink> consumer) {}
+
   default void forEachNote(Consumer<Note> consumer) {}
 
   default void forEachPublication(Consumer<Publication> consumer) {}
@@ -61,7 +67,29 @@ public interface ScenarioSource {
         fileSizes,
         collectRows(this::forEachRequest, row -> isLocal.test(row.device())),
         collectRows(this::forEachFault, row -> isLocal.test(row.device())),
-        collectRows(this::forEachTrip, row -> isLocal.test(row.device())));
+        collectRows(this::forEachTrip, row -> isLocal.test(row.device())),
+        loadCoverage(),
+        loadLinks());
+  }
+
+  /** Loads the coverage of enrolled devices, as {@link Scenario#coverage} has it. */
+  default List<Coverage> loadCoverage() {
+    Enrolments enrolments = new Enrolments(getHeader().devices());
+    List<Coverage> rows = new ArrayList<>();
+    forEachCoverage(row -> enrolments.clipCoverage(row, rows::add));
+    return Coverage.sortAndMerge(rows);
+  }
+
+  /** Loads the links of enrolled devices, as {@link Scenario#links} has them. */
+  default List<NarrowbandLink> loadLinks() {
+    Enrolments enrolments = new Enrolments(getHeader().devices());
+    List<NarrowbandLink> rows = new ArrayList<>();
+    forEachLink(
+        row ->
+            enrolments.clipContact(
+                row.toContact(),
+                clipped -> rows.add(row.withInterval(clipped.startMicros(), clipped.endMicros()))));
+    return NarrowbandLink.sortAndTrim(rows);
   }
 
   /** Loads all contacts and gatherings of enrolled devices, and no traffic. */

@@ -15,7 +15,9 @@ import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.vikela.core.routing.score.CarrierInputs;
 import org.vikela.core.routing.score.Network;
+import org.vikela.core.routing.score.Scorer;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.io.ScenarioReader;
@@ -47,6 +49,9 @@ public final class TrainCommand implements Callable<Integer> {
           .flatMap(List::stream)
           .toList();
 
+  private static final List<Family> UPLINK_MIX =
+      List.of(Family.IRREGULAR_SIGNAL, Family.WEEKLY_SIGNAL, Family.WEEKLY_SIGNAL);
+
   /** No benchmark uses these seeds. */
   private static final int FIRST_TEST_SEED = 500;
 
@@ -60,6 +65,11 @@ public final class TrainCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Where the weights go. Default: the source tree.")
   private Path outputDirectory = Path.of("core/src/main/resources/org/vikela/core/routing");
+
+  @Option(
+      names = "--uplinks",
+      description = "Fit only the weights of the inputs about uplinks, beside the shipped ones.")
+  private boolean forUplinks;
 
   @Option(names = "--rounds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int roundCount = 8;
@@ -97,13 +107,19 @@ public final class TrainCommand implements Callable<Integer> {
     validateOptions();
     Files.createDirectories(outputDirectory);
     PrintWriter output = spec.commandLine().getOut();
-    RouterTrainer trainer = new RouterTrainer();
+    RouterTrainer trainer =
+        forUplinks
+            ? RouterTrainer.createForUplinks(
+                Network.loadResource(Scorer.CONTACT_FILE_NAME, CarrierInputs.MEETING_COUNT))
+            : RouterTrainer.createForContacts();
     trainer.trainNetwork(roundCount, this::listSources, output::println);
-    Network scores = trainer.getScoreNetwork();
-    Files.writeString(outputDirectory.resolve("score-network.txt"), scores.formatText());
+    Scorer scores = trainer.getScorer();
+    Files.writeString(
+        outputDirectory.resolve(forUplinks ? Scorer.UPLINK_FILE_NAME : Scorer.CONTACT_FILE_NAME),
+        trainer.getScoreNetwork().formatText());
     output.println("Urgent notes that arrive within 24 h and 72 h, over flooding, in any order:");
     List<Supplier<String>> tests = new ArrayList<>();
-    for (Family family : Family.values()) {
+    for (Family family : EnumSet.copyOf(getMix())) {
       Stream<Scenario> scenarios =
           IntStream.range(FIRST_TEST_SEED, FIRST_TEST_SEED + TESTS_PER_FAMILY)
               .parallel()
@@ -122,11 +138,15 @@ public final class TrainCommand implements Callable<Integer> {
     return 0;
   }
 
+  private List<Family> getMix() {
+    return forUplinks ? UPLINK_MIX : MIX;
+  }
+
   private void validateOptions() {
     if (roundCount < 1) {
       throw new ParameterException(
           spec.commandLine(), "--rounds must be positive, got " + roundCount);
-    } else if (omittedFamilies.containsAll(MIX) && trainingDirectories.isEmpty()) {
+    } else if (omittedFamilies.containsAll(getMix()) && trainingDirectories.isEmpty()) {
       throw new ParameterException(spec.commandLine(), "--without leaves nothing to train on");
     }
     try {
@@ -139,9 +159,10 @@ public final class TrainCommand implements Callable<Integer> {
 
   private List<Supplier<Scenario>> listSources(int round) {
     List<Supplier<Scenario>> sources = new ArrayList<>();
-    for (int index = 0; index < MIX.size(); index++) {
-      Family family = MIX.get(index);
-      int seed = FIRST_TRAINING_SEED + round * MIX.size() + index;
+    List<Family> mix = getMix();
+    for (int index = 0; index < mix.size(); index++) {
+      Family family = mix.get(index);
+      int seed = FIRST_TRAINING_SEED + round * mix.size() + index;
       if (!omittedFamilies.contains(family)) {
         sources.add(() -> family.generateScenario(seed));
       }
@@ -154,11 +175,11 @@ public final class TrainCommand implements Callable<Integer> {
     return sources;
   }
 
-  private static String testNetwork(String name, Stream<Scenario> scenarios, Network network) {
+  private static String testNetwork(String name, Stream<Scenario> scenarios, Scorer scorer) {
     DeliveryCounts counts =
         scenarios
             .map(scenario -> new MeetingLog(scenario, 0, new SplittableRandom(1)))
-            .map(log -> DeliveryCounts.routeUrgentNotes(log, network))
+            .map(log -> DeliveryCounts.routeUrgentNotes(log, scorer))
             .reduce(DeliveryCounts.NONE, DeliveryCounts::addCounts);
     return String.format(
         Locale.ROOT, "%.3f  %.3f  %s", counts.getDayRatio(), counts.getHorizonRatio(), name);

@@ -66,6 +66,20 @@ public final class Measurement {
     return lateNotes;
   }
 
+  /** Returns the phases of each scored urgent note. Requires the history of the whole run. */
+  public List<NotePhases> computeUrgentPhases() {
+    return IntStream.range(0, oracleArrivals.length)
+        .parallel()
+        .filter(index -> isScoredAndUrgent(scenario.notes().get(index)))
+        .mapToObj(
+            index -> {
+              Note note = scenario.notes().get(index);
+              return NotePhases.measurePhases(
+                  checked, note, getResult(note), oracleArrivals[index]);
+            })
+        .toList();
+  }
+
   public List<PeriodResult> computePeriods() {
     return PeriodResult.collectResults(checked.getHistory(), scenario, notes, oracleArrivals);
   }
@@ -133,7 +147,7 @@ public final class Measurement {
   private void addUrgentNotes(Tally tally) {
     for (int index = 0; index < oracleArrivals.length; index++) {
       Note note = scenario.notes().get(index);
-      if (note.urgent() && scenario.header().isScored(note.timeMicros(), note.expiryMicros())) {
+      if (isScoredAndUrgent(note)) {
         long deadlineMicros = NoteFigures.computeUrgentDeadline(note);
         boolean shownInTime = getResult(note).deliveredMicros() <= deadlineMicros;
         UrgentFigures.addDestination(
@@ -200,9 +214,11 @@ public final class Measurement {
   private boolean isLate(int index) {
     Note note = scenario.notes().get(index);
     long deadlineMicros = NoteFigures.computeUrgentDeadline(note);
-    return note.urgent()
-        && scenario.header().isScored(note.timeMicros(), note.expiryMicros())
-        && getResult(note).deliveredMicros() > deadlineMicros;
+    return isScoredAndUrgent(note) && getResult(note).deliveredMicros() > deadlineMicros;
+  }
+
+  private boolean isScoredAndUrgent(Note note) {
+    return note.urgent() && scenario.header().isScored(note.timeMicros(), note.expiryMicros());
   }
 
   private NoteResult getResult(Note note) {

@@ -55,5 +55,10 @@ public enum Metric {
   FACILITY_LOST,
   FACILITY_WINDOW,
 
-  MACHINES_WITH_SKIPPED_STAYS
+  MACHINES_WITH_SKIPPED_STAYS,
+
+  // By note group. Release 0.5.0 stored none of these, so its shares are unknown and not 0.
+  SHORT_DEADLINE_NOTES,
+  SHOWN_2H,
+  SHOWN_6H
 }

@@ -68,8 +68,10 @@ public final class NoteFigures {
     String priority = note.urgent() ? URGENT : ROUTINE;
     tally.countIf(Metric.UNSCORED_NOTES, priority, !groups.contains(priority));
     for (String group : groups) {
-      tally.addCount(Metric.NOTES, group, 1);
-      tally.addCount(Metric.NOTES, toOracleGroup(group), 1);
+      for (Metric total : List.of(Metric.NOTES, Metric.SHORT_DEADLINE_NOTES)) {
+        tally.addCount(total, group, 1);
+        tally.addCount(total, toOracleGroup(group), 1);
+      }
       addTiming(toOracleGroup(group), timing);
     }
   }
@@ -99,6 +101,8 @@ public final class NoteFigures {
   private void addTiming(String group, Timing timing) {
     if (timing.shownMicros() - timing.submittedMicros() <= timing.ttlMicros()) {
       long waitMicros = timing.shownMicros() - timing.submittedMicros();
+      tally.countIf(Metric.SHOWN_2H, group, waitMicros <= 2 * Micros.PER_HOUR);
+      tally.countIf(Metric.SHOWN_6H, group, waitMicros <= 6 * Micros.PER_HOUR);
       tally.countIf(Metric.SHOWN_24H, group, waitMicros <= URGENT_TARGET_MICROS);
       tally.countIf(Metric.SHOWN_72H, group, waitMicros <= THREE_DAYS_MICROS);
       tally.addCount(Metric.SHOWN_BEFORE_EXPIRY, group, 1);

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import org.vikela.analysis.check.CheckedHistory;
 import org.vikela.analysis.figure.GatheringResult;
 import org.vikela.analysis.figure.LateNote;
+import org.vikela.analysis.figure.NotePhases;
 import org.vikela.analysis.figure.NoteResult;
 import org.vikela.analysis.figure.PeriodResult;
 import org.vikela.analysis.figure.RefusedRow;
@@ -43,7 +44,9 @@ public final class CsvFiles {
           "period_results.csv",
           "state_samples.csv",
           "gathering_results.csv",
+          "link_results.csv",
           "late_urgent_notes.csv",
+          "urgent_note_phases.csv",
           "erased_notes.csv",
           "file_problems.csv",
           "failed_requests.csv",
@@ -73,6 +76,22 @@ public final class CsvFiles {
                 formatTime(note.secondMemberMicros())));
   }
 
+  public void writeUrgentPhases(Collection<NotePhases> notes) {
+    writeTable(
+        "urgent_note_phases.csv",
+        "row_index,time_s,copied_s,left_village_s,arrived_s,shown_s,oracle_s",
+        notes,
+        phases ->
+            List.of(
+                Integer.toString(phases.note().rowIndex()),
+                formatTime(phases.note().timeMicros()),
+                formatTime(phases.copiedMicros()),
+                formatTime(phases.leftVillageMicros()),
+                formatTime(phases.arrivedMicros()),
+                formatTime(phases.shownMicros()),
+                formatTime(phases.oracleMicros())));
+  }
+
   public void writeRequests(Collection<RequestResult> requests) {
     writeTable(
         "request_results.csv",
@@ -88,7 +107,7 @@ public final class CsvFiles {
   public void writeDevices(Collection<DeviceResult> devices) {
     writeTable(
         "device_results.csv",
-        "device_id,max_period_energy_j,exhausted_s,discovery_j,transfer_j,control_bytes,peak_state_bytes,not_scanning_s,ran_flat",
+        "device_id,max_period_energy_j,exhausted_s,discovery_j,transfer_j,control_bytes,peak_state_bytes,not_scanning_s,ran_flat,uplink_bytes",
         devices,
         device ->
             List.of(
@@ -100,7 +119,27 @@ public final class CsvFiles {
                 Long.toString(device.totals().controlBytes()),
                 Long.toString(device.totals().peakStateBytes()),
                 formatTime(device.totals().notScanningMicros()),
-                Boolean.toString(device.ranFlat())));
+                Boolean.toString(device.ranFlat()),
+                Long.toString(device.utilities().uplinkBytes())));
+  }
+
+  public void writeLinks(MergedRun merged) {
+    writeTable(
+        "link_results.csv",
+        "sender,receiver,channel,heard_frames,lost_frames,collided_frames,sender_bytes,"
+            + "sender_airtime_s,sender_max_hour_airtime_s",
+        LinkResult.collectResults(merged),
+        link ->
+            List.of(
+                escapeText(link.arrivals().sender()),
+                escapeText(link.receiver()),
+                escapeText(link.senderLoad().channel()),
+                Long.toString(link.arrivals().heardCount()),
+                Long.toString(link.arrivals().lostCount()),
+                Long.toString(link.arrivals().collidedCount()),
+                Long.toString(link.senderLoad().byteCount()),
+                formatTime(link.senderLoad().airMicros()),
+                formatTime(link.senderLoad().maxHourAirMicros())));
   }
 
   public void writePeriods(List<PeriodResult> periods) {

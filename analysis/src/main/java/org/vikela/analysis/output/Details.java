@@ -28,6 +28,7 @@ public final class Details {
   private static final int URGENT_CURVE_HOURS = 72;
   private static final int ROUTINE_CURVE_HOURS = 168;
   private static final int MAX_TABLE_ROWS = 12;
+  private static final int MAX_LINK_ROWS = 40;
   private static final double PERCENT = 100;
   private static final long SECONDS_PER_HOUR = Micros.PER_HOUR / Micros.PER_SECOND;
 
@@ -56,6 +57,10 @@ public final class Details {
         .sorted(Comparator.comparingInt(GatheringResult::deviceCount).reversed())
         .limit(MAX_TABLE_ROWS)
         .forEach(gathering -> putGathering(gatherings.addObject(), gathering));
+    ArrayNode links = details.putArray("busiest_links");
+    LinkResult.collectResults(merged).stream()
+        .limit(MAX_LINK_ROWS)
+        .forEach(link -> link.putRow(links.addObject(), merged.run().durationMicros()));
     new FileFailures(merged).putTables(details, MAX_TABLE_ROWS);
     summary
         .path("assignments")

@@ -30,6 +30,8 @@ public final class Digest {
       Urgent 24 h    {urgent_24h_share:percent} (oracle {urgent_24h_oracle_share:percent}, \
       ratio {urgent_24h_ratio:ratio}) of {urgent_note_count:count}; \
       avoidable late {avoidable_late_share:percent}
+      Urgent 2 h     {urgent_2h_share:percent} (oracle {urgent_2h_oracle_share:percent}); \
+      6 h {urgent_6h_share:percent} (oracle {urgent_6h_oracle_share:percent})
       Urgent 72 h    {urgent_72h_share:percent} (oracle {urgent_72h_oracle_share:percent}, \
       ratio {urgent_72h_ratio:ratio})
       Worst village  {worst_village:text}: {worst_village_24h_share:percent} in 24 h \

@@ -84,6 +84,8 @@ final class NoteSummary {
 
   private void putGroup(String group) {
     summary.put(group + "_note_count", tally.getCount(Metric.NOTES, group));
+    putShares(group + "_2h", Metric.SHOWN_2H, Metric.SHORT_DEADLINE_NOTES, group);
+    putShares(group + "_6h", Metric.SHOWN_6H, Metric.SHORT_DEADLINE_NOTES, group);
     putShares(group + "_24h", Metric.SHOWN_24H, group);
     putShares(group + "_72h", Metric.SHOWN_72H, group);
     putShares(group + "_before_expiry", Metric.SHOWN_BEFORE_EXPIRY, group);
@@ -134,8 +136,12 @@ final class NoteSummary {
   }
 
   private void putShares(String key, Metric metric, String group) {
-    double share = computeShare(metric, group);
-    double oracleShare = computeShare(metric, NoteFigures.toOracleGroup(group));
+    putShares(key, metric, Metric.NOTES, group);
+  }
+
+  private void putShares(String key, Metric metric, Metric total, String group) {
+    double share = tally.computeShare(metric, total, group);
+    double oracleShare = tally.computeShare(metric, total, NoteFigures.toOracleGroup(group));
     Json.putNumber(summary, key + "_share", share);
     Json.putNumber(summary, key + "_oracle_share", oracleShare);
     Json.putNumber(summary, key + "_ratio", share / oracleShare);

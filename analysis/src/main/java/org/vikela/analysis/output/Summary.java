@@ -42,6 +42,7 @@ public final class Summary {
     builder.putVerdicts();
     new NoteSummary(merged, builder.summary).putFigures();
     builder.putRadio();
+    LinkResult.putTotals(merged, builder.summary);
     FileSummary.putFigures(merged, builder.summary);
     new AssignmentSummary(merged.tally()).putFigures(builder.summary);
     builder.putGatherings();
@@ -195,6 +196,8 @@ public final class Summary {
     putDistribution(
         perDevice.putObject("peak_state_bytes"),
         device -> (double) device.totals().peakStateBytes());
+    putDistribution(
+        perDevice.putObject("uplink_bytes"), device -> (double) device.utilities().uplinkBytes());
   }
 
   private void putDistribution(ObjectNode object, ToDoubleFunction<DeviceResult> value) {
@@ -205,7 +208,7 @@ public final class Summary {
     Json.putNumber(object, "max", distribution.getPercentile(DeviceDistribution.MAX_PERCENTILE));
     object.put(
         "max_device",
-        streamDevices()
+        DeviceDistribution.streamHandsets(merged)
             .max(Comparator.comparingDouble(value))
             .map(device -> device.info().id())
             .orElse(null));

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -25,6 +26,7 @@ import org.vikela.analysis.scan.ScannedDevice;
 import org.vikela.history.HistoryFormat;
 import org.vikela.history.RunManifest.RunInfo;
 import org.vikela.history.codec.RecordCodec;
+import org.vikela.history.codec.ValueCodec;
 
 /**
  * The results of the local checks of some machines, and the input of the checks across machines.
@@ -43,9 +45,12 @@ public record Reduction(
   public static final String FILE_NAME = "host.reduced";
 
   /** Increment when the components of any record that a reduction contains change. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
-  /** That of release 0.4.0, which lacks the two lists of {@link #expiries}. */
+  /** That of release 0.5.0, whose devices have no {@link DeviceResult.Utilities}. */
+  private static final int RELEASE_5_VERSION = 5;
+
+  /** That of release 0.4.0, which also lacks the two lists of {@link #expiries}. */
   private static final int PREVIOUS_VERSION = 4;
 
   private static final RecordCodec<Reduction> CODEC = new RecordCodec<>(List.of(Reduction.class));
@@ -89,15 +94,23 @@ public record Reduction(
       if (version == PREVIOUS_VERSION) {
         // A zero byte encodes an empty list.
         content = Arrays.copyOf(content, content.length + 2);
-      } else {
+      } else if (version != RELEASE_5_VERSION) {
         HistoryFormat.checkVersion(file, version, VERSION);
       }
-      return CODEC.decodeAll(content).get(0);
+      return (version == VERSION ? CODEC : createEarlierCodec()).decodeAll(content).get(0);
     } catch (ZipException | EOFException e) {
       throw new IllegalArgumentException(file + ": the file is truncated or corrupt", e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static RecordCodec<Reduction> createEarlierCodec() {
+    ValueCodec absent =
+        new ValueCodec(
+            (value, output) -> {}, input -> new DeviceResult.Utilities(0, false, List.of()));
+    return new RecordCodec<>(
+        List.of(Reduction.class), Map.of(DeviceResult.Utilities.class, absent));
   }
 
   /** Replaces {@code file} atomically. */

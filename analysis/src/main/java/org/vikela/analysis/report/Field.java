@@ -32,6 +32,8 @@ record Field(String label, Function<JsonNode, DomContent> renderer) {
 
   static final List<Field> DELIVERY =
       List.of(
+          compareShare("Urgent notes shown within 2 h", "urgent_2h"),
+          compareShare("Urgent notes shown within 6 h", "urgent_6h"),
           compareShare("Urgent notes shown within 24 h", "urgent_24h"),
           compareShare("Urgent notes shown within 72 h", "urgent_72h"),
           compareShare("Urgent within 24 h, first three days", "first_3d_urgent_24h"),
@@ -129,6 +131,18 @@ record Field(String label, Function<JsonNode, DomContent> renderer) {
           of("Control's share of bytes", "{control_byte_share:share}"),
           of("Requested data received", "{requested_bytes:megabytes}"),
           of("Requested files completed", "{completed_bytes:megabytes}"));
+
+  static final List<Field> LINKS =
+      List.of(
+          of("Link", "{sender:text} → {receiver:text}"),
+          of("Channel", "{channel:text}", "{bits_per_s:count} bit/s"),
+          of(
+              "Sender on the air",
+              "{air_share:percent}",
+              "{max_hour_share:percent} in its busiest hour"),
+          of("Frames", "{frame_count:count}"),
+          of("Heard", "{heard_share:share}", "{collided_share:share} collided")
+              .withBar("heard_share"));
 
   /** Returns a field whose cell is a {@link FigureTemplate}. */
   static Field of(String label, String template) {

@@ -40,6 +40,7 @@ public final class HtmlReport {
                     + " copies and radios that never sleep. Radio and battery figures come from a"
                     + " model, not from handsets.")),
         report.renderNoteSections(),
+        report.renderLinkSection(),
         report.renderAssignmentSection(),
         report.renderFileSection(),
         renderSection(
@@ -72,6 +73,17 @@ public final class HtmlReport {
                 + " such as a courier's visit; no setting can help it. An avoidable one had a"
                 + " route that the handsets missed.",
             tables.renderLateCauses()));
+  }
+
+  private DomContent renderLinkSection() {
+    if (tables.runs().stream().noneMatch(run -> run.summary().has("modem_count"))) {
+      return text("");
+    }
+    return renderSection(
+        "Narrowband links",
+        "Each direction that carried a frame, the busiest sender first. Where a sender's busiest"
+            + " hour is near the duty cycle, notes waited for airtime. link_results.csv has every row.",
+        tables.renderLists("busiest_links", "narrowband_link_count", Field.LINKS));
   }
 
   private DomContent renderAssignmentSection() {

@@ -16,6 +16,7 @@ import org.vikela.history.RunManifest.DeviceInfo;
 public record DeviceResult(
     DeviceInfo info,
     DeviceTotals totals,
+    Utilities utilities,
     double maxPeriodJoules,
     boolean ranFlat,
     boolean complete,
@@ -26,6 +27,14 @@ public record DeviceResult(
     long debitedTokenCount,
     long creditedTokenCount,
     int commitDigest) {
+  /**
+   * A device's use of mobile data, mains power and narrowband modems.
+   *
+   * @param uplinkBytes what it sent and received on uplinks, with headers
+   * @param mains whether it had more than the run's energy budget
+   */
+  public record Utilities(long uplinkBytes, boolean mains, List<ModemLoad> modems) {}
+
   /** The device took {@code incarnation}. */
   public record Fence(long timeMicros, long incarnation) {}
 

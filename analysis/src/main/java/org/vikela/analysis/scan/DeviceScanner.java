@@ -24,6 +24,7 @@ import org.vikela.history.HistoryRecord.CommitsEnded;
 import org.vikela.history.HistoryRecord.EnergyPeriod;
 import org.vikela.history.HistoryRecord.FaultInjected;
 import org.vikela.history.HistoryRecord.HandsetWithdrawn;
+import org.vikela.history.HistoryRecord.UplinkTotals;
 import org.vikela.scenario.FaultKind;
 
 /** Runs the trackers over one device's commits. Scans of different devices run in parallel. */
@@ -86,12 +87,14 @@ public final class DeviceScanner {
                 trackers.forEach(
                     tracker -> tracker.discardLostState(wipe.timeMicros(), List.of())));
     double maxPeriodJoules = checkEnergy();
+    List<ModemLoad> modems = new ModemScanner(context).scanModems();
     context.timeMicros = context.history.getRun().durationMicros();
     trackers.forEach(Tracker::finishRun);
     DeviceResult result =
         new DeviceResult(
             context.history.getDeviceInfo(context.device),
             context.records.getTotals(),
+            new DeviceResult.Utilities(findUplinkBytes(), hasMains(), modems),
             maxPeriodJoules,
             EnergyReserve.streamFlatPeriods(context.records, context.history.getRun())
                 .findAny()
@@ -219,7 +222,7 @@ public final class DeviceScanner {
    */
   private boolean hasDeferredDiskFault() {
     long startMicros = context.downtime.findLastCommitBeforeCrash(context.timeMicros);
-    return context.downtime.hasCrashEndingAt(context.timeMicros)
+    return context.downtime.isWithinCrash(context.timeMicros)
         && streamDiskFaults(startMicros + 1, context.timeMicros).count()
             > fences.stream().filter(fence -> fence.timeMicros() > startMicros).count();
   }
@@ -227,6 +230,23 @@ public final class DeviceScanner {
   private Stream<FaultInjected> streamDiskFaults(long firstMicros, long lastMicros) {
     return diskFaults.stream()
         .filter(fault -> firstMicros <= fault.timeMicros() && fault.timeMicros() <= lastMicros);
+  }
+
+  private long findUplinkBytes() {
+    return context
+        .records
+        .streamRecords(UplinkTotals.class)
+        .mapToLong(UplinkTotals::byteCount)
+        .max()
+        .orElse(0);
+  }
+
+  private boolean hasMains() {
+    double budgetJoules = context.history.getRun().getNumber("energy.budget_j");
+    return context
+        .records
+        .streamRecords(EnergyPeriod.class)
+        .anyMatch(period -> period.budgetJoules() > budgetJoules);
   }
 
   /** Returns the energy of the period that spent the most. */

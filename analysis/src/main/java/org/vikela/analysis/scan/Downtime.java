@@ -176,11 +176,15 @@ public final class Downtime {
     return findLastBefore(commitMicros, startMicros);
   }
 
-  /** A replay records an outage as a crash that ends at the time of the next step. */
-  boolean hasCrashEndingAt(long timeMicros) {
+  /**
+   * A replay records an outage as a crash that ends at the next step with a reply. A step within it
+   * ran and lost its reply.
+   */
+  boolean isWithinCrash(long timeMicros) {
     return faults.stream()
         .filter(fault -> hasKind(fault, FaultKind.CRASH))
-        .anyMatch(fault -> fault.timeMicros() + fault.durationMicros() == timeMicros);
+        .filter(fault -> fault.timeMicros() <= timeMicros)
+        .anyMatch(fault -> fault.timeMicros() + fault.durationMicros() >= timeMicros);
   }
 
   private static long findLastBefore(long[] sortedMicros, long timeMicros) {

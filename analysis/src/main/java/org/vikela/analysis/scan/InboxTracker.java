@@ -142,7 +142,7 @@ final class InboxTracker implements Tracker {
     }
     // A snapshot that fell due in an outage is taken in the first step after it.
     return commitMicros <= diskMicros
-        || (context.downtime.hasCrashEndingAt(commitMicros)
+        || (context.downtime.isWithinCrash(commitMicros)
             && context.downtime.findLastCommitBeforeCrash(commitMicros) < diskMicros);
   }
 

@@ -31,8 +31,8 @@ import org.vikela.runtime.radio.EnergyBudget;
 import org.vikela.runtime.radio.LeasableTransport;
 
 /**
- * A handset's BLE, Wi-Fi groups and LAN as one radio. Each part works whenever its adapter is on
- * and its permissions are granted, and resumes by itself.
+ * A handset's BLE, Wi-Fi groups, LAN and uplinks as one radio. Each part works whenever its adapter
+ * is on and its permissions are granted, and resumes by itself.
  */
 public final class AndroidRadio implements Radio, AutoCloseable {
   /** Keeps the CPU awake while a command reaches the platform, or an advert the device. */
@@ -47,6 +47,7 @@ public final class AndroidRadio implements Radio, AutoCloseable {
   private final PowerManager.WakeLock handoverLock;
   private final LeasableTransport direct;
   private final Transport transport;
+  private final AndroidUplinks uplinks;
   private AdvertInterval advertInterval = AdvertInterval.OFF;
   private ScanMode scanMode = ScanMode.OFF;
 
@@ -84,6 +85,7 @@ public final class AndroidRadio implements Radio, AutoCloseable {
             resources.addResource(new DirectTransport(ble, groups, profile, energy, clock)));
     transports.add(direct);
     transport = new CombinedTransport(transports, profile.link().addressTtlMicros(), clock);
+    uplinks = resources.addResource(new AndroidUplinks(context, handler, energy));
   }
 
   public static AndroidRadio create(Context context, LanSettings lanSettings) {
@@ -135,6 +137,7 @@ public final class AndroidRadio implements Radio, AutoCloseable {
         };
     context.registerReceiver(receiver, RadioAccess.createChangeFilter(), null, handler);
     resources.addResource(() -> context.unregisterReceiver(receiver));
+    uplinks.startReporting(listener);
     transport.startReporting(
         events -> {
           if (events.get(0) instanceof RadioEvent.AdvertHeard) {
@@ -159,6 +162,7 @@ public final class AndroidRadio implements Radio, AutoCloseable {
     }
     activity.recordCommand(command);
     transport.executeCommand(command);
+    uplinks.executeCommand(command);
   }
 
   @Override

@@ -28,7 +28,14 @@ final class GattOperations {
     if (!PlatformCalls.callChecked(starter)) {
       throw new IOException("GATT operation " + kind + " was refused");
     }
-    int status = PlatformCalls.waitForCallback(result);
+    int status;
+    try {
+      status = PlatformCalls.waitForCallback(result);
+    } catch (IOException e) {
+      // The operation is still pending in the platform, which takes no other until its callback.
+      abortOperations();
+      throw e;
+    }
     // A congested connection has queued the packet.
     if (status != BluetoothGatt.GATT_SUCCESS && status != BluetoothGatt.GATT_CONNECTION_CONGESTED) {
       throw new IOException("GATT operation " + kind + " failed with status " + status);

@@ -40,22 +40,22 @@ public final class NetworkRouter implements SocketRouter {
     public void bindSocket(DatagramSocket socket) {
       tryBinding(() -> network.bindSocket(socket));
     }
-
-    /** A VPN may forbid the binding, and still let an unbound socket reach the subnet. */
-    private static void tryBinding(IORunnable binding) {
-      try {
-        binding.run();
-      } catch (IOException e) {
-        LoggerFactory.getLogger(NetworkRouter.class)
-            .debug("The socket stays unbound: {}", e.toString());
-      }
-    }
   }
 
   private final ConnectivityManager connectivity;
 
   public NetworkRouter(Context context) {
     connectivity = Objects.requireNonNull(context.getSystemService(ConnectivityManager.class));
+  }
+
+  /** A VPN may forbid the binding, and still let an unbound socket reach its target. */
+  static void tryBinding(IORunnable binding) {
+    try {
+      binding.run();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(NetworkRouter.class)
+          .debug("The socket stays unbound: {}", e.toString());
+    }
   }
 
   @Override

@@ -6,12 +6,10 @@ import android.location.LocationManager;
 import android.os.Looper;
 import android.os.SystemClock;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,6 +21,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.rules.ExternalResource;
 import org.junit.rules.TemporaryFolder;
@@ -39,13 +38,16 @@ public final class FakeAir extends ExternalResource {
   private static final long LINK_TICK_MILLIS = 25;
 
   private static final long IDLE_TICK_MILLIS = 100;
+
   private static final Duration REAL_TIMEOUT =
-      Duration.ofSeconds(Long.getLong("vikela.air.timeout", 120));
+      Duration.ofSeconds(
+          Long.getLong("vikela.air.timeout", ThreadActivity.HANG_TIMEOUT.toSeconds()));
 
   private record Event(long dueMillis, long sequence, Runnable action) {}
 
   final List<FakePhone> phones = new CopyOnWriteArrayList<>();
   final List<FakeLink> links = new CopyOnWriteArrayList<>();
+  final ThreadActivity threads = new ThreadActivity();
   final Random advertRandom;
   private final Random dialRandom;
   private final Queue<Event> events =
@@ -104,15 +106,18 @@ public final class FakeAir extends ExternalResource {
 
   public void runUntil(String description, Callable<Boolean> condition) throws Exception {
     long startNanos = System.nanoTime();
+    long tickNanos = startNanos;
     while (!condition.call()) {
       assertThat(violations).as("violations of the platform's limits").isEmpty();
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .as("real time until " + description)
           .isLessThan(REAL_TIMEOUT);
-      // On a loaded machine, the apps' computation would otherwise consume their timeouts.
-      if (!isAnotherThreadComputing()) {
-        long defaultTickMillis = links.isEmpty() ? IDLE_TICK_MILLIS : LINK_TICK_MILLIS;
-        advanceClock(fixedTickMillis == 0 ? defaultTickMillis : fixedTickMillis);
+      // On a loaded machine, the apps' computation and syncs would otherwise consume their
+      // timeouts.
+      if (!threads.isAnyBusy()) {
+        long realMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - tickNanos);
+        tickNanos = System.nanoTime();
+        advanceClock(computeTickMillis(realMillis));
       }
       Thread.sleep(1);
     }
@@ -174,19 +179,20 @@ public final class FakeAir extends ExternalResource {
     deliveredBytes.merge(kind, byteCount, Long::sum);
   }
 
-  private static boolean isAnotherThreadComputing() {
-    Thread[] threads = new Thread[2 * Thread.activeCount()];
-    long[] ids =
-        Arrays.stream(threads, 0, Thread.enumerate(threads))
-            .filter(thread -> !thread.equals(Thread.currentThread()))
-            .mapToLong(Thread::getId)
-            .toArray();
-    return Stream.of(ManagementFactory.getThreadMXBean().getThreadInfo(ids))
-        .anyMatch(
-            info ->
-                info != null
-                    && info.getThreadState() == Thread.State.RUNNABLE
-                    && !info.isInNative());
+  /**
+   * The apps' timeouts for a dial and a join use the real clock, so this clock must keep up with it
+   * when a loaded machine makes each tick slow. Only time with no event is added to a tick.
+   */
+  private synchronized long computeTickMillis(long realMillis) {
+    long defaultTickMillis = links.isEmpty() ? IDLE_TICK_MILLIS : LINK_TICK_MILLIS;
+    long idleMillis =
+        events.isEmpty()
+            ? IDLE_TICK_MILLIS
+            : Math.min(
+                IDLE_TICK_MILLIS, events.element().dueMillis() - SystemClock.elapsedRealtime());
+    return Math.max(
+        fixedTickMillis == 0 ? defaultTickMillis : fixedTickMillis,
+        Math.min(realMillis, idleMillis));
   }
 
   private void advanceClock(long millis) {

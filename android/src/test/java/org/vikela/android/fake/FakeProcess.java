@@ -96,7 +96,7 @@ final class FakeProcess extends ContextWrapper {
     for (Handler handler : handlers) {
       CompletableFuture<Boolean> reached = new CompletableFuture<>();
       if (handler.post(() -> reached.complete(true))) {
-        reached.orTimeout(1, TimeUnit.MINUTES).join();
+        reached.orTimeout(ThreadActivity.HANG_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
       } else {
         handlers.remove(handler);
       }

@@ -84,6 +84,7 @@ public final class InstalledApp implements AutoCloseable {
   /** Closes the dead process's handset, restores {@code snapshot}, and creates a new handset. */
   public void restartProcess(Map<Path, ByteBuffer> snapshot) throws IOException {
     handset.close();
+    phone.air.threads.waitUntilIdle();
     for (Path file : readFiles().keySet()) {
       Files.deleteIfExists(file);
     }

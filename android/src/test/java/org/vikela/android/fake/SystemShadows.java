@@ -182,6 +182,13 @@ public final class SystemShadows {
       }
     }
 
+    /** The phone has no mobile data. */
+    @Implementation
+    protected void requestNetwork(
+        NetworkRequest request, ConnectivityManager.NetworkCallback callback, Handler handler) {
+      getProcess().networkListeners.put(callback, () -> {});
+    }
+
     @Implementation
     protected void unregisterNetworkCallback(ConnectivityManager.NetworkCallback callback) {
       getAir()

@@ -43,7 +43,7 @@ import org.vikela.android.AppRule;
 import org.vikela.android.R;
 import org.vikela.android.ui.OfflineWifiActivity;
 
-/** See journal/android-offline-wifi-not-rejoined.md for the platform's behaviour. */
+/** See journal/bugs/android-offline-wifi-not-rejoined.md for the platform's behaviour. */
 @RunWith(RobolectricTestRunner.class)
 @Config(
     sdk = {29, 34},

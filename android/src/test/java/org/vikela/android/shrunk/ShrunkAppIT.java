@@ -3,6 +3,7 @@ package org.vikela.android.shrunk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.vikela.android.fake.ThreadActivity.HANG_TIMEOUT;
 
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -125,7 +126,9 @@ class ShrunkAppIT {
       builder.environment().put(variable, program.getDirectory().resolve(variable).toString());
     }
     processes.add(builder.start());
-    await().untilAsserted(() -> assertThat(output).content().containsPattern(readyPattern));
+    await()
+        .atMost(HANG_TIMEOUT)
+        .untilAsserted(() -> assertThat(output).content().containsPattern(readyPattern));
     return Pattern.compile(readyPattern)
         .matcher(Files.readString(output))
         .results()
@@ -142,6 +145,7 @@ class ShrunkAppIT {
   private static void waitForValue(
       DeviceClient client, String path, String pointer, String expected) {
     await()
+        .atMost(HANG_TIMEOUT)
         .untilAsserted(
             () ->
                 assertThat(client.getJson(path).at(pointer).asText())

@@ -57,7 +57,7 @@ public record ShrunkDevice(int peerPort) implements DeviceHost<LanRadio> {
   }
 
   @Override
-  public ApiServer startServer(DeviceAccess device) throws IOException {
+  public ApiServer startServer(DeviceAccess device, LanRadio radio) throws IOException {
     return ApiServer.start(
         new InetSocketAddress(HOST, 0),
         OpenRosaRoutes.createRoutes(device, () -> Optional.of("clinic")));

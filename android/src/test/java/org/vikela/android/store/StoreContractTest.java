@@ -21,7 +21,10 @@ import org.robolectric.annotation.Implements;
 import org.robolectric.annotation.SQLiteMode;
 import org.vikela.node.store.JdbcConnection;
 
-/** Runs the JVM's store tests, unchanged, with Android's SQLite classes in place of JDBC. */
+/**
+ * Runs the JVM's tests that upgrade a store, unchanged, with Android's SQLite classes in place of
+ * JDBC.
+ */
 @RunWith(RobolectricTestRunner.class)
 @SQLiteMode(SQLiteMode.Mode.NATIVE)
 @Config(shadows = StoreContractTest.ShadowJdbcConnection.class)
@@ -41,19 +44,13 @@ public class StoreContractTest {
   @Test
   @Config(sdk = 26)
   public void passesTheDamageTests() throws Exception {
-    runTests("org.vikela.runtime.store.StoreDamageTest");
+    runTests("org.vikela.runtime.store.Format2DamageTest");
   }
 
   @Test
   @Config(sdk = 26)
   public void passesThePowerLossTests() throws Exception {
     runTests("org.vikela.runtime.store.StorePowerLossTest");
-  }
-
-  @Test
-  @Config(sdk = 26)
-  public void passesTheErasureTests() throws Exception {
-    runTests("org.vikela.runtime.store.ErasureTest");
   }
 
   /** Robolectric has no JUnit 5 runner, so a launcher runs the class inside the sandbox. */

@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.rules.TemporaryFolder;
@@ -31,6 +33,7 @@ public final class TestApks extends TemporaryFolder {
   static final String OWN_PACKAGE = "org.vikela.android";
   static final String OWN_KEY = "programme";
   private static final String PASSWORD = "test-only";
+  private static final Map<String, KeyStore> KEYS_BY_NAME = new HashMap<>();
 
   /** Android's parser runs in Robolectric, but its verifier is native, so apksig replaces that. */
   @Implements(className = "android.app.ApplicationPackageManager", isInAndroidSdk = false)
@@ -123,10 +126,10 @@ public final class TestApks extends TemporaryFolder {
     return signed;
   }
 
-  /** Generates each key once for all tests. */
-  private static KeyStore loadKeys(String keyName) throws Exception {
-    File file = new File("target", "test-key-" + keyName + ".p12");
-    if (!file.exists()) {
+  /** Generates each key once. Test JVMs run concurrently, so they must share no key file. */
+  private KeyStore loadKeys(String keyName) throws Exception {
+    if (!KEYS_BY_NAME.containsKey(keyName)) {
+      File file = new File(newFolder(), keyName + ".p12");
       Processes.runProgram(
           Processes.findJdkTool("keytool"),
           "-genkeypair",
@@ -140,7 +143,8 @@ public final class TestApks extends TemporaryFolder {
           PASSWORD,
           "-keystore",
           file.toString());
+      KEYS_BY_NAME.put(keyName, KeyStore.getInstance(file, PASSWORD.toCharArray()));
     }
-    return KeyStore.getInstance(file, PASSWORD.toCharArray());
+    return KEYS_BY_NAME.get(keyName);
   }
 }

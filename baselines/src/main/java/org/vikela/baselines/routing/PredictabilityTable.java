@@ -3,6 +3,7 @@ package org.vikela.baselines.routing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.vikela.core.identity.Hub;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -69,6 +70,11 @@ final class PredictabilityTable {
     }
     kernel.getTransaction().runBeforeNextCommit(writer);
     return peerValues;
+  }
+
+  void recordUplink(List<Hub> hubs) {
+    hubs.forEach(hub -> recordEncounter(hub.deviceIndex()));
+    kernel.getTransaction().runBeforeNextCommit(writer);
   }
 
   static float getValue(float[] table, int destination) {

@@ -1,5 +1,7 @@
 package org.vikela.baselines.routing;
 
+import java.util.List;
+import org.vikela.core.identity.Hub;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -23,12 +25,14 @@ final class ProphetRouter implements Router {
   private final Membership membership;
   private final Rule rule;
   private final double margin;
+  private final double hubPredictability;
 
   ProphetRouter(Kernel kernel, Membership membership, Rule rule) {
     this.membership = membership;
     this.rule = rule;
     table = new PredictabilityTable(kernel);
     margin = kernel.getPolicies().getValue(RoutingBaselines.PROPHET_MARGIN);
+    hubPredictability = kernel.getPolicies().getValue(RoutingBaselines.PROPHET_HUB);
   }
 
   @Override
@@ -45,9 +49,16 @@ final class ProphetRouter implements Router {
             table.recordMeeting(peer.index(), membership.listFacilities(peer.index()), peerAdvert));
   }
 
+  /** An uplink counts as a meeting with every hub. */
+  @Override
+  public void onUplinkOpen() {
+    table.recordUplink(membership.getRoster().listHubs());
+  }
+
   private final class Route implements PeerRoute {
     private final float[] ownValues;
     private final float[] peerValues;
+    private final List<Hub> hubs = membership.getRoster().listHubs();
 
     Route(float[] ownValues, float[] peerValues) {
       this.ownValues = ownValues;
@@ -66,8 +77,18 @@ final class ProphetRouter implements Router {
 
     @Override
     public boolean isCloserTo(int destination) {
-      return PredictabilityTable.getValue(peerValues, destination)
-          > PredictabilityTable.getValue(ownValues, destination) * margin;
+      return predictDelivery(peerValues, destination)
+          > predictDelivery(ownValues, destination) * margin;
+    }
+
+    private double predictDelivery(float[] values, int destination) {
+      double best = PredictabilityTable.getValue(values, destination);
+      for (Hub hub : hubs) {
+        best =
+            Math.max(
+                best, hubPredictability * PredictabilityTable.getValue(values, hub.deviceIndex()));
+      }
+      return best;
     }
   }
 }

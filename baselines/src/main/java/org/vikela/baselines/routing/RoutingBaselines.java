@@ -20,12 +20,16 @@ public final class RoutingBaselines {
   /** A peer is a better carrier if its predictability is higher by this factor. */
   static final Parameter PROPHET_MARGIN = new Parameter("prophet.margin", 1, 0, 100);
 
+  /** The predictability of a hub for any destination. A hub advertises no table. */
+  static final Parameter PROPHET_HUB = new Parameter("prophet.hub", 0.9, 0, 1);
+
   public static final List<Parameter> PARAMETERS =
       List.of(
           PROPHET_ENCOUNTER,
           PROPHET_BETA,
           PROPHET_GAMMA,
           PROPHET_MARGIN,
+          PROPHET_HUB,
           Routing.PRIORITY_INHERITANCE);
 
   private static final String EPIDEMIC = "epidemic";

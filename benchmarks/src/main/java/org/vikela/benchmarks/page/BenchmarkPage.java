@@ -22,8 +22,8 @@ public final class BenchmarkPage {
 
   private BenchmarkPage() {}
 
-  /** Returns the page's file in {@code docsDirectory}. */
-  public static Path writePage(Path resultsFile, Path templateFile, Path docsDirectory)
+  /** Returns the page's file in {@code outputDirectory}. */
+  public static Path writePage(Path resultsFile, Path templateFile, Path outputDirectory)
       throws IOException {
     Results results = Results.readFile(resultsFile);
     String page =
@@ -31,10 +31,10 @@ public final class BenchmarkPage {
             .setEnableUndefinedVariableException(true)
             .replace(Files.readString(templateFile));
     BenchmarkCharts charts = new BenchmarkCharts(results);
-    Path imageDirectory = Files.createDirectories(docsDirectory.resolve("images"));
+    Path imageDirectory = Files.createDirectories(outputDirectory.resolve("images"));
     Files.writeString(imageDirectory.resolve("benchmark-routing.svg"), charts.renderRouting());
     Files.writeString(imageDirectory.resolve("benchmark-listening.svg"), charts.renderListening());
-    return Files.writeString(docsDirectory.resolve("benchmarks.md"), page);
+    return Files.writeString(outputDirectory.resolve("results.md"), page);
   }
 
   private static Map<String, Object> computeVariables(Results results) {

@@ -21,9 +21,8 @@ class BenchmarkPageTest {
     BenchmarkPage.writePage(RESULTS_FILE, TEMPLATE_FILE, directory);
 
     for (String name :
-        List.of(
-            "benchmarks.md", "images/benchmark-routing.svg", "images/benchmark-listening.svg")) {
-      assertThat(Path.of("../docs", name))
+        List.of("results.md", "images/benchmark-routing.svg", "images/benchmark-listening.svg")) {
+      assertThat(Path.of(name))
           .as("edit benchmarks/page.md instead, and run benchmarks/run --page-only")
           .hasSameBinaryContentAs(directory.resolve(name));
     }
@@ -39,8 +38,8 @@ class BenchmarkPageTest {
                 .toList());
 
     assertThatThrownBy(
-            () -> BenchmarkPage.writePage(partialFile, TEMPLATE_FILE, directory.resolve("docs")))
+            () -> BenchmarkPage.writePage(partialFile, TEMPLATE_FILE, directory.resolve("output")))
         .hasMessageContaining("scenario outbreak");
-    assertThat(directory.resolve("docs")).doesNotExist();
+    assertThat(directory.resolve("output")).doesNotExist();
   }
 }

@@ -65,7 +65,12 @@ public final class FleetCommand extends ClientCommand {
     } else {
       printResult(
           client.getJson("/v1/fleet" + query),
-          fleet -> FleetFormat.formatFleet(fleet, all || village != null));
+          fleet ->
+              FleetFormat.formatFleet(fleet, all || village != null)
+                  + (assignment == null
+                      ? GatewayFormat.formatLinks(fleet.path("devices").valueStream())
+                      : "")
+                  + Terminal.formatConflicts(fleet.path("roster_conflicts")));
     }
     return 0;
   }

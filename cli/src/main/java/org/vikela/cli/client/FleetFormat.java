@@ -225,7 +225,10 @@ final class FleetFormat {
 
   private static String formatBacklog(JsonNode row) {
     long failedCount = row.path("urgent_failed_count").asLong();
-    return formatPending(row) + (failedCount == 0 ? "" : "; " + failedCount + " urgent FAILED");
+    long unseenCount = row.path("urgent_unseen_count").asLong();
+    return formatPending(row)
+        + (failedCount == 0 ? "" : "; " + failedCount + " urgent FAILED")
+        + (unseenCount == 0 ? "" : "; " + unseenCount + " urgent NOT SEEN");
   }
 
   private static String formatPending(JsonNode row) {

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.vikela.core.DeviceStatus.BatteryState;
 import org.vikela.node.BatteryNotices;
 import org.vikela.node.client.DeviceClient;
+import org.vikela.runtime.http.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,9 +28,18 @@ public final class StatusCommand extends ClientCommand {
   @Option(names = "--roster", description = "List the addresses that the device knows instead.")
   private boolean roster;
 
+  @Option(
+      names = "--app-link",
+      description = "Print the link that opens the device's app instead. Keep it secret.")
+  private boolean appLink;
+
   @Override
   protected int runCommand(DeviceClient client) throws IOException {
-    if (roster) {
+    if (appLink) {
+      String link =
+          client.getBaseUrl() + "/#token=" + client.getJson("/v1/pin").path("app_token").asText();
+      printResult(Json.createObject().put("app_link", link), json -> link);
+    } else if (roster) {
       JsonNode header = new RosterPrinter(this).printRoster(client);
       printText((isJson() ? "" : describeRosterState(header.path("current"))) + "\n");
     } else {
@@ -38,8 +49,10 @@ public final class StatusCommand extends ClientCommand {
           status,
           json ->
               formatStatus(json)
+                  + GatewayFormat.formatLinks(Stream.of(json))
                   + describeBatteryState(json.path("battery").path("state"))
                   + describeRosterState(json.path("roster_current"))
+                  + Terminal.formatConflicts(json.path("roster_conflicts"))
                   + damage);
     }
     return 0;
@@ -94,7 +107,7 @@ public final class StatusCommand extends ClientCommand {
                         status.path("village").asText(),
                         status.path("incarnation").asLong(),
                         status.path("roster_version").asLong(),
-                        (status.path("revoked").asBoolean() ? ", REVOKED" : "")
+                        describeWithdrawal(status)
                             + (status.path("clone_detected").asBoolean()
                                 ? ", CLONED: another copy of this data directory is running; stop it"
                                 : ""))),
@@ -129,9 +142,48 @@ public final class StatusCommand extends ClientCommand {
                         storage.path("title_count").asLong(),
                         storage.path("complete_count").asLong(),
                         storage.path("open_request_count").asLong())),
+            List.of("Uplink", formatUplink(status.path("uplink"))),
             List.of("Link errors", formatErrorCounts(status.path("protocol_errors"))),
             List.of("Nearby", formatDeviceIds(status.path("neighbors"))),
             List.of("Likely next", formatDeviceIds(status.path("predicted_contacts")))));
+  }
+
+  /**
+   * {@code revoked} is true for any withdrawal, but only a revocation sets {@code notes_locked}.
+   */
+  private static String describeWithdrawal(JsonNode status) {
+    if (!status.path("revoked").asBoolean()) {
+      return "";
+    }
+    return status.path("notes_locked").asBoolean(true) ? ", REVOKED" : ", RETIRED OR REPLACED";
+  }
+
+  private static String formatUplink(JsonNode uplink) {
+    StringJoiner text = new StringJoiner("; ").setEmptyValue("none");
+    JsonNode peers = uplink.path("connected_to");
+    if (!peers.isEmpty()) {
+      text.add(
+          "connected to " + String.join(", ", peers.valueStream().map(JsonNode::asText).toList()));
+    } else if (uplink.path("configured").asBoolean()) {
+      text.add(uplink.path("network").asBoolean() ? "not connected" : "no network");
+    }
+    if (uplink.path("session_count").asLong() > peers.size()) {
+      text.add(uplink.path("session_count").asLong() + " open in all");
+    }
+    if (uplink.path("billed").asBoolean() || uplink.path("used_bytes").asLong() > 0) {
+      text.add(
+          "%s of %s of mobile data in 30 days%s"
+              .formatted(
+                  Terminal.formatBytes(uplink.path("used_bytes")),
+                  Terminal.formatBytes(uplink.path("budget_bytes")),
+                  switch (uplink.path("state").asText()) {
+                    case "notes_only" -> ", and the rest is for notes";
+                    case "urgent_only" -> ", and the rest is for urgent notes";
+                    case "empty" -> ", so none is left";
+                    default -> "";
+                  }));
+    }
+    return text.toString();
   }
 
   private static String formatErrorCounts(JsonNode countsByCause) {

@@ -31,10 +31,23 @@ public final class Terminal {
           List.of(
               device.path("device_id").asText(),
               device.path("name").asText(),
-              device.path("village").asText(),
+              device.path("village").asText()
+                  + (device.has("district") ? ", " + device.path("district").asText() : ""),
               formatState(device)));
     }
     return formatTable(rows);
+  }
+
+  /**
+   * Returns a paragraph to append to other output, or nothing if there are no {@code conflicts}.
+   */
+  public static String formatConflicts(JsonNode conflicts) {
+    return conflicts.isEmpty()
+        ? ""
+        : conflicts
+            .valueStream()
+            .map(conflict -> escapeControls(conflict.path("message").asText()))
+            .collect(Collectors.joining("\n", "\n\nThe roster has CONFLICTS:\n", ""));
   }
 
   private static String formatState(JsonNode entry) {
@@ -52,7 +65,7 @@ public final class Terminal {
   private static String joinIds(JsonNode ids) {
     return ids.isEmpty()
         ? "no device"
-        : ids.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+        : ids.valueStream().map(JsonNode::asText).sorted().collect(Collectors.joining(", "));
   }
 
   /** Returns {@code rows} as lines with aligned columns. */

@@ -71,6 +71,15 @@ public final class TripCommand extends ClientCommand {
               trip.path("village").asText(),
               lead.asLong() > 0 ? "in " + Terminal.formatSeconds(lead) : "under way"));
     }
-    return rows.size() == 1 ? "No trip is declared." : Terminal.formatTable(rows);
+    String advice =
+        result.findValues("relay").stream()
+            .findFirst()
+            .map(
+                relay ->
+                    "\nPass "
+                        + relay.path("name").asText()
+                        + " as you leave, to collect the village's notes.")
+            .orElse("");
+    return rows.size() == 1 ? "No trip is declared." : Terminal.formatTable(rows) + advice;
   }
 }

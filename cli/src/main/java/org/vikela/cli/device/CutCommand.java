@@ -75,6 +75,7 @@ final class CutCommand extends ClientCommand {
     }
     CutSigner signer = new CutSigner(directory, client, this::printNotice);
     Member handset = selectHandset(signer.listFormerHandsets(deviceId));
+    signer.warnOfMissingDistricts(handset);
     if (signs) {
       signCut(signer, handset);
       new RosterExchange(directory, client, this::printNotice).exchangeEntries();

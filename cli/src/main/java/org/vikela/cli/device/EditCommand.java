@@ -4,14 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.Terminal;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.node.program.Invitations;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.program.Register;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "edit",
     description =
-        "Change the name, village or right to publish of a device or facility. It keeps its keys and notes.",
+        "Change the name, village, district or right to publish of a device or facility. It keeps its keys and notes.",
     footerHeading = "%nExample:%n",
     footer = "  vikela program edit program juma --village Maseno")
 final class EditCommand implements Callable<Integer> {
@@ -48,6 +49,18 @@ final class EditCommand implements Callable<Integer> {
   private @Nullable String village;
 
   @Option(
+      names = "--district",
+      paramLabel = "NAME",
+      description = "The district whose catalog it keeps, and whose laptops may change it.")
+  private @Nullable String district;
+
+  @Option(
+      names = "--no-district",
+      description =
+          "Take it out of its district. It then keeps every district's catalog, and publishes for everybody.")
+  private boolean leavesDistrict;
+
+  @Option(
       names = "--publisher",
       negatable = true,
       description = "Grant or end the right to publish. The titles that the next push finds stay.")
@@ -55,16 +68,30 @@ final class EditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (listStatedColumns().isEmpty()) {
-      throw new IllegalArgumentException("give --name, --village, --publisher or --no-publisher");
+    if (leavesDistrict && district != null) {
+      throw new IllegalArgumentException("give either --district or --no-district");
+    } else if (district != null && district.isBlank()) {
+      throw new IllegalArgumentException("--district must not be blank; use --no-district");
+    } else if (listStatedColumns().isEmpty() && !leavesDistrict) {
+      throw new IllegalArgumentException(
+          "give --name, --village, --district, --no-district, --publisher or --no-publisher");
     }
     try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      ProgramAuthority authority = program.loadAuthority();
+      Enrolment edited = editEnrolment(authority.getMember(memberId));
+      // Unlike a register's row, a member of another district is an error.
+      String formerDistrict = authority.getMember(memberId).enrolment().district();
+      authority.editMember(edited, leavesDistrict ? "" : formerDistrict);
+      List<String> details = new ArrayList<>();
+      if (leavesDistrict && !formerDistrict.isEmpty()) {
+        // A register's empty cell keeps the district.
+        program.changeRoster(
+            signer ->
+                signer.editMember(signer.getMember(memberId).enrolment().withDistrict(""), ""));
+        details.add("district '" + formerDistrict + "' to none");
+      }
       Register register =
-          new Register(
-              List.of(editEnrolment(program.loadAuthority().getMember(memberId))),
-              Map.of(),
-              false,
-              Map.of(memberId, listStatedColumns()));
+          new Register(List.of(edited), Map.of(), false, Map.of(memberId, listStatedColumns()));
       RegisterSync sync =
           new RegisterSync(
               program,
@@ -72,11 +99,11 @@ final class EditCommand implements Callable<Integer> {
               register,
               new RegisterSync.Options(false, Map.of(), Duration.ZERO));
       sync.applyChanges();
-      String edits =
-          sync.listChanges().stream()
-              .filter(change -> change.action() == RegisterSync.Action.EDIT)
-              .map(RegisterSync.Change::detail)
-              .collect(Collectors.joining("; "));
+      sync.listChanges().stream()
+          .filter(change -> change.action() == RegisterSync.Action.EDIT)
+          .map(RegisterSync.Change::detail)
+          .forEach(details::add);
+      String edits = String.join("; ", details);
       spec.commandLine()
           .getOut()
           .println(
@@ -96,7 +123,15 @@ final class EditCommand implements Callable<Integer> {
   }
 
   private List<String> listStatedColumns() {
-    return Map.of("name", name != null, "village", village != null, "publisher", publisher != null)
+    return Map.of(
+            "name",
+            name != null,
+            "village",
+            village != null,
+            "district",
+            district != null,
+            "publisher",
+            publisher != null)
         .entrySet()
         .stream()
         .filter(Map.Entry::getValue)
@@ -113,6 +148,7 @@ final class EditCommand implements Callable<Integer> {
         memberId,
         name == null ? previous.name() : name.strip(),
         village == null ? previous.village() : village.strip(),
-        publisher == null ? previous.publisher() : publisher);
+        publisher == null ? previous.publisher() : publisher,
+        leavesDistrict ? "" : district == null ? previous.district() : district.strip());
   }
 }

@@ -40,6 +40,12 @@ final class EnrolmentOptions {
   private @Nullable String village;
 
   @Option(
+      names = "--district",
+      paramLabel = "NAME",
+      description = "The district whose laptops may change the devices. Default: this laptop's.")
+  private String district = "";
+
+  @Option(
       names = "--publisher",
       paramLabel = "ID",
       description = "Let this one of the devices publish files. Repeatable.")
@@ -76,7 +82,7 @@ final class EnrolmentOptions {
     RegisterReader reader = new RegisterReader(authority, pending, mode);
     RegisterReader.Defaults defaults =
         new RegisterReader.Defaults(
-            village, facilityId == null ? List.of() : List.of(facilityId), publisherIds);
+            village, district, facilityId == null ? List.of() : List.of(facilityId), publisherIds);
     deviceIds.forEach(deviceId -> reader.addArgument(deviceId, name, defaults));
     if (csvFile != null) {
       reader.addFile(csvFile, defaults);

@@ -63,7 +63,7 @@ final class HeadquartersCommand implements Callable<Integer> {
               + "' is "
               + (member.isFacility() ? "a facility" : "revoked"));
     }
-    authority.setSettings(new ProgramSettings(settings.retentionSeconds(), member.index()));
+    authority.setSettings(settings.withHeadquartersIndex(member.index()));
     return member;
   }
 }

@@ -37,11 +37,15 @@ final class InviteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     sheet.validateOptions();
-    Path directory = options.getDirectory();
-    ProgramAuthority authority;
-    try (ProgramDirectory program = ProgramDirectory.open(directory)) {
-      authority = program.loadAuthority();
+    try (ProgramDirectory program = ProgramDirectory.open(options.getDirectory())) {
+      inviteDevices(program);
     }
+    return 0;
+  }
+
+  private void inviteDevices(ProgramDirectory program) throws IOException {
+    Path directory = options.getDirectory();
+    ProgramAuthority authority = program.loadAuthority();
     Register register =
         options.readRegister(
             authority, replace ? RegisterReader.Mode.REPLACE : RegisterReader.Mode.INVITE);
@@ -56,13 +60,22 @@ final class InviteCommand implements Callable<Integer> {
     List<Invitation> issued =
         new Invitations(directory, Clock.systemUTC())
             .issueInvitations(
-                invited.enrolments(), invited.memberIdsByFacility(), replace, sheet.getValidity());
-    String nextStep = sheet.writeSheet(directory, issued);
-    printInvitations(issued, register.enrolments().size() - issued.size(), nextStep);
-    return 0;
+                program,
+                invited.enrolments(),
+                invited.memberIdsByFacility(),
+                replace,
+                sheet.getValidity());
+    String nextStep = sheet.writeSheet(directory, program.readRoster(), issued);
+    boolean replacesActiveHandset =
+        issued.stream()
+            .map(invitation -> authority.findMember(invitation.enrolment().deviceId()))
+            .anyMatch(member -> member != null && member.isActiveDevice());
+    printInvitations(
+        issued, register.enrolments().size() - issued.size(), replacesActiveHandset, nextStep);
   }
 
-  private void printInvitations(List<Invitation> issued, int skippedCount, String nextStep) {
+  private void printInvitations(
+      List<Invitation> issued, int skippedCount, boolean replacesActiveHandset, String nextStep) {
     PrintWriter output = spec.commandLine().getOut();
     for (Invitation invitation : issued) {
       output.println(
@@ -71,7 +84,7 @@ final class InviteCommand implements Callable<Integer> {
     if (skippedCount > 0) {
       output.println("IDs skipped because they are already enrolled: " + skippedCount);
     }
-    if (replace) {
+    if (replacesActiveHandset) {
       output.println(
           "An old handset works until its code is used. If it is lost, revoke it and then invite it again.");
     }

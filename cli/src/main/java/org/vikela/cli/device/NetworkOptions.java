@@ -1,15 +1,22 @@
 package org.vikela.cli.device;
 
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.vikela.node.NetworkSettings;
+import org.vikela.node.kiss.ModemSettings;
 import org.vikela.runtime.lan.LanSettings;
 import org.vikela.runtime.server.ApiServer;
 import picocli.CommandLine.Option;
 
 /** The addresses of a node. */
 final class NetworkOptions {
+  private static final Pattern HOST = Pattern.compile("[\\w.-]+|\\[[\\p{XDigit}:.]+\\]");
+
   @Option(
       names = "--peer",
       paramLabel = "HOST:PORT",
@@ -21,8 +28,31 @@ final class NetworkOptions {
       names = "--uplink",
       paramLabel = "HOST:PORT",
       description =
-          "Stay connected to the node of another site, over a slow or metered link. Repeatable; give it on the side behind NAT.")
+          "Stay connected to the node of another site, over a slow or metered link. Repeatable; give it on the side behind NAT. The programme's hubs need no option.")
   private List<String> uplinks = new ArrayList<>();
+
+  @Option(
+      names = "--billed-network",
+      description = "Keep uplinks within the monthly byte budget, as a phone does on mobile data.")
+  private boolean billed;
+
+  @Option(
+      names = "--network-file",
+      paramLabel = "FILE",
+      description =
+          "Dial uplinks only while FILE exists, and at once when it appears, as /sys/class/net/ppp0 does with a modem's connection.")
+  private @Nullable Path presenceFile;
+
+  @Option(
+      names = "--kiss",
+      paramLabel = "ADDRESS[,KEY=VALUE...]",
+      description = {
+        "Send urgent notes through the narrowband modem at HOST:PORT or on a serial port. Repeat it for each channel. Check your country's radio rules first. Keys, with their defaults:",
+        "  duty-percent=10, baud=9600 (MeshCore: 115200), and",
+        "  firmware=plain: bit-rate=1200, tx-delay-ms=300, frame-bytes=254; or",
+        "  firmware=meshcore: frequency-mhz, bandwidth-khz=125, spreading-factor=9, power-dbm=14."
+      })
+  private List<String> modems = new ArrayList<>();
 
   @Option(
       names = "--port",
@@ -53,15 +83,27 @@ final class NetworkOptions {
   LanSettings createLanSettings() {
     return new LanSettings(
         resolveAddress("--bind and --port", bindHost, port),
-        parseAddresses("--peer", peers),
-        parseAddresses("--uplink", uplinks),
-        InetAddress::getAllByName);
+        peers.stream()
+            .map(text -> LanSettings.parseAddress("--peer", text, LanSettings.DEFAULT_PORT))
+            .toList());
   }
 
-  private static List<InetSocketAddress> parseAddresses(String optionName, List<String> texts) {
-    return texts.stream()
-        .map(text -> LanSettings.parseAddress(optionName, text, LanSettings.DEFAULT_PORT))
-        .toList();
+  List<String> listUplinkEndpoints() {
+    return uplinks.stream().map(text -> parseEndpoint("--uplink", text)).distinct().toList();
+  }
+
+  NetworkSettings createNetworkSettings() {
+    return new NetworkSettings(billed, presenceFile, ModemSettings.parseOptions(modems));
+  }
+
+  /** Returns {@code text} as {@code HOST:PORT}. An error names {@code subject}. */
+  static String parseEndpoint(String subject, String text) {
+    InetSocketAddress address = LanSettings.parseAddress(subject, text, LanSettings.DEFAULT_PORT);
+    if (!HOST.matcher(address.getHostString()).matches() || address.getPort() == 0) {
+      throw new IllegalArgumentException(
+          subject + " must be a host name or IP address with a port above 0, got '" + text + "'");
+    }
+    return address.getHostString().toLowerCase(Locale.ROOT) + ":" + address.getPort();
   }
 
   InetSocketAddress getApiAddress() {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
 /** The {@code node} command. */
 @Command(
     name = "node",
-    description = "Run one device on a LAN or hotspot, with its web app and HTTP API.",
+    description = "Run one device on a LAN or as a hub, with its web app and HTTP API.",
     sortOptions = false,
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
       "  vikela node -d devices/clinic",
       "  vikela node -d amina --enroll CODE",
       "  vikela node -d devices/amina --odk-destination clinic",
+      "  vikela node -d devices/post --kiss /dev/ttyUSB0,firmware=meshcore,frequency-mhz=869.525",
       "  vikela node -d devices/amina --bind 127.0.0.1 --port 0 --api-port 0 --peer 127.0.0.1:8471"
     })
 public final class NodeCommand implements Callable<Integer> {
@@ -168,9 +169,10 @@ public final class NodeCommand implements Callable<Integer> {
         new DataDirectory(dataDirectory),
         counterDirectory == null ? UserDirectories.getStateDirectory() : counterDirectory,
         keyDirectory.getDirectory(),
-        device,
+        device.withUplinkEndpoints(network.listUplinkEndpoints()),
         network.createLanSettings(),
         network.getApiAddress(),
-        odkDestination);
+        odkDestination,
+        network.createNetworkSettings());
   }
 }

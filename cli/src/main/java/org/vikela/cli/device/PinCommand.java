@@ -113,8 +113,7 @@ public final class PinCommand {
         throw new IllegalArgumentException(
             "'" + deviceId + "' is not an enrolled, unrevoked device");
       }
-      String code =
-          Pin.computeResetCode(programKeys, roster.getLog().getKeys(member.version()), challenge);
+      String code = Pin.computeResetCode(programKeys, roster.getKeys(member), challenge);
       spec.commandLine().getOut().println(code);
       return 0;
     }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.Terminal;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "program",
     description =
-        "Create a programme; invite, enrol, edit, replace, retire and revoke its devices; set up its facilities.",
+        "Create a programme; invite, enrol, edit, replace, retire and revoke its devices; set up its facilities and hubs.",
     subcommands = {
       InviteCommand.class,
       SyncCommand.class,
@@ -46,7 +47,14 @@ import picocli.CommandLine.Spec;
       ServeCommand.class,
       FacilityCommand.class,
       HeadquartersCommand.class,
-      PushRosterCommand.class
+      HubCommand.class,
+      DataBudgetCommand.class,
+      PushRosterCommand.class,
+      ConflictCommands.Merge.class,
+      ConflictCommands.ListConflicts.class,
+      ConflictCommands.Keep.class,
+      ConflictCommands.Countersign.class,
+      LaptopCommand.class
     },
     synopsisSubcommandLabel = "COMMAND",
     footerHeading = "%nExamples:%n",
@@ -131,26 +139,40 @@ public final class ProgramCommand {
   @Command(
       name = "invitations",
       mixinStandardHelpOptions = true,
-      description = "List each invitation as open, used, expired or revoked.",
+      description = "List each invitation as open, unconfirmed, used, expired or revoked.",
       footerHeading = "%nExample:%n",
       footer = "  vikela program invitations program")
-  void listInvitations(@Parameters(paramLabel = "DIR", description = DIRECTORY_HELP) Path directory)
+  void listInvitations(
+      @Parameters(paramLabel = "DIR", description = DIRECTORY_HELP) Path directory,
+      @Option(
+              names = "--confirm",
+              description =
+                  "Let the codes from another machine's roster.bin enrol devices. First uninvite any that it has cancelled since.")
+          boolean confirms)
       throws IOException {
     Roster roster = DataDirectory.readRoster(ProgramDirectory.getRosterFile(directory));
     Invitations invitations = new Invitations(directory, Clock.systemUTC());
+    if (confirms) {
+      invitations.confirmCodes();
+    }
+    Set<String> unconfirmedCodes = invitations.listUnconfirmedCodes();
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("ID", "NAME", "VILLAGE", "STATE", "EXPIRY"));
     for (Invitation invitation : invitations.readInvitations()) {
       Enrolment enrolment = invitation.enrolment();
+      Invitation.State state = invitations.getState(invitation, roster);
       rows.add(
           List.of(
               enrolment.deviceId(),
               enrolment.name(),
               enrolment.village(),
-              Json.formatEnum(invitations.getState(invitation, roster)),
+              state == Invitation.State.OPEN && unconfirmedCodes.contains(invitation.symbols())
+                  ? "unconfirmed"
+                  : Json.formatEnum(state),
               InvitationSheet.formatExpiry(invitation)));
     }
     printLine(Terminal.formatTable(rows));
+    invitations.describeUnconfirmedCodes().ifPresent(this::printLine);
   }
 
   @Command(
@@ -166,6 +188,7 @@ public final class ProgramCommand {
       throws IOException {
     new Invitations(directory, Clock.systemUTC()).cancelInvitations(deviceIds);
     deviceIds.forEach(deviceId -> printLine("Cancelled the invitation of " + deviceId));
+    printLine("Other laptops, and a restored one, learn of this after 'vikela program push'.");
   }
 
   @Command(
@@ -197,7 +220,9 @@ public final class ProgramCommand {
   void listDevices(@Parameters(paramLabel = "DIR", description = DIRECTORY_HELP) Path directory)
       throws IOException {
     Roster roster = DataDirectory.readRoster(ProgramDirectory.getRosterFile(directory));
-    printLine(Terminal.formatRoster(RosterJson.encodeEntries(roster, roster.getMembers())));
+    printLine(
+        Terminal.formatRoster(RosterJson.encodeEntries(roster, roster.getMembers()))
+            + Terminal.formatConflicts(RosterJson.encodeConflicts(roster)));
   }
 
   @Command(
@@ -227,9 +252,10 @@ public final class ProgramCommand {
         return;
       }
       ProgramSettings settings =
-          new ProgramSettings(
-              dayCount == null ? 0 : TimeUnit.DAYS.toSeconds(dayCount),
-              program.readRoster().getSettings().headquartersIndex());
+          program
+              .readRoster()
+              .getSettings()
+              .withRetentionSeconds(dayCount == null ? 0 : TimeUnit.DAYS.toSeconds(dayCount));
       printRetention(
           program.changeRoster(
               authority -> {

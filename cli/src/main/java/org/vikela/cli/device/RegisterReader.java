@@ -33,10 +33,10 @@ import org.vikela.scenario.io.CsvSchema;
  */
 final class RegisterReader {
   static final String COLUMNS_HELP =
-      "the columns device_id, name, village, facility and publisher (yes or no).";
+      "the columns device_id, name, village, district, facility and publisher (yes or no).";
 
   private static final CsvSchema SCHEMA =
-      new CsvSchema("device_id", "name,village,facility,publisher");
+      new CsvSchema("device_id", "name,village,district,facility,publisher");
   private static final String SIMILAR_ID =
       "may be the device known as '%1$s' with another number format; if so, write '%1$s' as text in that cell;"
           + " if not, first give the new id to 'vikela program invite' as an argument";
@@ -82,8 +82,12 @@ final class RegisterReader {
    *
    * @param publisherIds devices that may publish, whatever their rows say
    */
-  record Defaults(@Nullable String village, List<String> facilityIds, List<String> publisherIds) {
-    static final Defaults NONE = new Defaults(null, List.of(), List.of());
+  record Defaults(
+      @Nullable String village,
+      String district,
+      List<String> facilityIds,
+      List<String> publisherIds) {
+    static final Defaults NONE = new Defaults(null, "", List.of(), List.of());
   }
 
   /**
@@ -92,10 +96,10 @@ final class RegisterReader {
   RegisterReader(ProgramAuthority authority, List<Invitation> invitations, Mode mode) {
     this.authority = authority;
     this.mode = mode;
-    List<Member> members = authority.listMembers();
-    members.stream()
+    authority.getRosterView().listFacilities().stream()
         .flatMap(entry -> Facilities.listAssignedIndexes(entry).stream())
-        .forEach(index -> facilityMemberIds.add(members.get(index).enrolment().deviceId()));
+        .flatMap(index -> Stream.ofNullable(authority.findMember(index)))
+        .forEach(member -> facilityMemberIds.add(member.enrolment().deviceId()));
     invitations.stream()
         .filter(invitation -> !invitation.used() && !invitation.facilities().isEmpty())
         .forEach(invitation -> facilityMemberIds.add(invitation.enrolment().deviceId()));
@@ -107,7 +111,11 @@ final class RegisterReader {
     try {
       addDevice(
           createEnrolment(
-              deviceId, name, defaults.village(), isPublisher(deviceId, null, defaults)),
+              deviceId,
+              name,
+              defaults.village(),
+              defaults.district(),
+              isPublisher(deviceId, null, defaults)),
           defaults.facilityIds());
     } catch (IllegalArgumentException e) {
       errors.add(String.valueOf(e.getMessage()));
@@ -213,6 +221,7 @@ final class RegisterReader {
             deviceId,
             normalizeText(row.getOptionalText("name")),
             village,
+            row.hasValue("district") ? normalizeText(row.getText("district")) : defaults.district(),
             isPublisher(deviceId, row, defaults)),
         facilities.isEmpty()
             ? defaults.facilityIds()
@@ -233,7 +242,11 @@ final class RegisterReader {
   }
 
   private Enrolment createEnrolment(
-      String deviceId, String givenName, @Nullable String givenVillage, boolean publisher) {
+      String deviceId,
+      String givenName,
+      @Nullable String givenVillage,
+      String givenDistrict,
+      boolean publisher) {
     requireUsableId(deviceId);
     Optional<Enrolment> previous = findPrevious(deviceId);
     String name = givenName.isEmpty() ? previous.map(Enrolment::name).orElse(deviceId) : givenName;
@@ -243,7 +256,11 @@ final class RegisterReader {
             : givenVillage.strip();
     Names.requireLegible("name", name);
     Names.requireLegible("village", village);
-    return new Enrolment(deviceId, name, village, publisher);
+    String district =
+        givenDistrict.isBlank()
+            ? previous.map(Enrolment::district).orElse("")
+            : givenDistrict.strip();
+    return new Enrolment(deviceId, name, village, publisher, district);
   }
 
   /** Also reserves {@code deviceId} against later rows. */
@@ -314,8 +331,7 @@ final class RegisterReader {
     }
     // A revoked entry can have its village's former name.
     String village = authority.getVillageName(member.villageIndex());
-    Enrolment enrolled = member.enrolment();
-    return Optional.of(new Enrolment(deviceId, enrolled.name(), village, enrolled.publisher()));
+    return Optional.of(member.enrolment().withVillage(village));
   }
 
   private String getOnlyVillage(String deviceId) {

@@ -59,9 +59,8 @@ final class ServeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = NetworkOptions.resolveAddress("--bind and --port", bindHost, port);
-    try (EnrolmentServer server =
-        new EnrolmentServer(
-            new Invitations(directory, Clock.systemUTC()), address, this::printLine)) {
+    Invitations invitations = new Invitations(directory, Clock.systemUTC());
+    try (EnrolmentServer server = new EnrolmentServer(invitations, address, this::printLine)) {
       List<String> hosts =
           address.getAddress().isAnyLocalAddress()
               ? LanSockets.listLocalAddresses().stream()
@@ -70,6 +69,7 @@ final class ServeCommand implements Callable<Integer> {
               : List.of(bindHost);
       hosts.forEach(host -> printLine("Address: " + host + ":" + server.getPort()));
       printLine("Enrolment is open on UDP and TCP port " + server.getPort() + "; Ctrl-C stops it.");
+      invitations.describeUnconfirmedCodes().ifPresent(this::printLine);
       if (pushDirectory != null) {
         new RosterPusher(directory, new DataDirectory(pushDirectory), this::printLine)
             .pushChanges();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Roster;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 import org.vikela.runtime.enrol.EnrolmentCode;
@@ -66,12 +67,13 @@ final class SheetOptions {
    * Writes the sheet for the programme in {@code directory}, and returns the user's next step. The
    * default sheet has the other open invitations after {@code invitations}.
    */
-  String writeSheet(Path directory, List<Invitation> invitations) throws IOException {
+  String writeSheet(Path directory, Roster roster, List<Invitation> invitations)
+      throws IOException {
     Map<String, Invitation> cardsByCode = new LinkedHashMap<>();
     invitations.forEach(card -> cardsByCode.put(card.symbols(), card));
     if (sheetFile == null) {
       new Invitations(directory, Clock.systemUTC())
-          .listOpenInvitations()
+          .listOpenInvitations(roster)
           .forEach(card -> cardsByCode.putIfAbsent(card.symbols(), card));
     }
     Path sheet = sheetFile == null ? directory.resolve("invitations.html") : sheetFile;

@@ -101,7 +101,7 @@ final class SyncCommand implements Callable<Integer> {
       long changeCount =
           changes.stream().filter(change -> change.action() != RegisterSync.Action.KEEP).count();
       if (apply) {
-        applyChanges(sync);
+        applyChanges(program, sync);
       }
       if (changeCount == 0) {
         printLine("Nothing to change.");
@@ -159,7 +159,7 @@ final class SyncCommand implements Callable<Integer> {
     }
   }
 
-  private void applyChanges(RegisterSync sync) throws IOException {
+  private void applyChanges(ProgramDirectory program, RegisterSync sync) throws IOException {
     List<ProgramDirectory.Handset> handsets = sync.applyChanges();
     handsets.forEach(handset -> printLine("Created " + handset.dataDirectory().path()));
     if (!handsets.isEmpty()) {
@@ -170,7 +170,9 @@ final class SyncCommand implements Callable<Integer> {
       printLine(invitation.toCode().formatShortCode() + "  " + invitation.enrolment().deviceId());
     }
     if (!invitations.isEmpty()) {
-      printLine("Keep these open codes secret. " + sheet.writeSheet(directory, invitations));
+      printLine(
+          "Keep these open codes secret. "
+              + sheet.writeSheet(directory, program.readRoster(), invitations));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.vikela.plan.input.ProgrammeReader;
+import org.vikela.plan.programme.Assumption;
 import org.vikela.plan.programme.Programme;
 import org.vikela.plan.report.PlanJson;
 import org.vikela.plan.report.PlanReport;
@@ -37,7 +38,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "plan",
     description =
-        "Find the couriers, relays and uplinks that cut a programme's late referrals most.",
+        "Find the couriers, relays, uplinks and gateways that cut a programme's late referrals most.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  vikela plan examples/programme --output runs/plan",
@@ -118,6 +119,12 @@ public final class PlanCommand implements Callable<Integer> {
     Programme programme =
         ProgrammeReader.readProgramme(
             programmePath, overrides, warning -> errors.println("vikela: " + warning));
+    if (spec.commandLine().getParseResult().hasMatchedOption("--kinds")
+        && kinds.contains(Change.Kind.GATEWAY)
+        && programme.assumptions().getValue(Assumption.GATEWAY_RANGE_KM) == 0) {
+      throw new IllegalArgumentException(
+          "--kinds gateway needs the range of your radios, such as --set gateway_range_km=10");
+    }
     int simulationCount =
         Objects.requireNonNullElse(
             requestedSimulationCount, programme.countWorkers() > LARGE_WORKER_COUNT ? 2 : 3);

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.DoubleConsumer;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.vikela.analysis.output.Json;
 import org.vikela.analysis.output.Summary;
@@ -24,6 +25,7 @@ import org.vikela.plan.mobility.ProgrammeScenario;
 import org.vikela.plan.programme.Network;
 import org.vikela.plan.report.Simulations;
 import org.vikela.plan.search.Plan;
+import org.vikela.plan.search.Rollout;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.simulation.Simulator;
 import org.vikela.runtime.store.DurableFiles;
@@ -39,16 +41,22 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
   private static final long HEAP_BYTES_PER_WORKER = 1_000_000;
 
   void deleteEarlierRuns() throws IOException {
-    for (Plan.Variant variant : plan.listVariants()) {
+    List<String> keys =
+        Stream.concat(
+                plan.listVariants().stream().map(Plan.Variant::key),
+                Stream.of(Rollout.values()).map(Rollout::getKey))
+            .toList();
+    for (String key : keys) {
+      DurableFiles.deleteRecursively(outputDirectory.resolve("scenarios").resolve(key));
       for (int seedIndex = 0; seedIndex < PlanCommand.MAX_COUNT; seedIndex++) {
-        DurableFiles.deleteRecursively(resolveRunDirectory(variant, seedIndex));
+        DurableFiles.deleteRecursively(resolveRunDirectory(key, seedIndex));
       }
     }
   }
 
   /** Writes the first seed's scenario of each variant, for {@code simulate} and {@code replay}. */
   void writeScenarios() throws IOException {
-    for (Plan.Variant variant : plan.listVariants()) {
+    for (Plan.Variant variant : plan.listSimulatedVariants()) {
       ScenarioWriter.writeTables(
           sampleScenario(variant, 0), outputDirectory.resolve("scenarios").resolve(variant.key()));
     }
@@ -58,7 +66,7 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
   Simulations runSimulations(int seedCount, DoubleConsumer progress)
       throws InterruptedException, ExecutionException {
     Map<Network, Plan.Variant> variantsByNetwork = new LinkedHashMap<>();
-    plan.listVariants()
+    plan.listSimulatedVariants()
         .forEach(variant -> variantsByNetwork.putIfAbsent(variant.network(), variant));
     List<Network> networks = List.copyOf(variantsByNetwork.keySet());
     double[] runProgress = new double[networks.size() * seedCount];
@@ -88,7 +96,7 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
         }
       }
       Map<String, List<Simulations.Run>> runsByKey = new HashMap<>();
-      for (Plan.Variant variant : plan.listVariants()) {
+      for (Plan.Variant variant : plan.listSimulatedVariants()) {
         List<Simulations.Run> runs = new ArrayList<>();
         for (int seedIndex = 0; seedIndex < seedCount; seedIndex++) {
           runs.add(futures.get(networks.indexOf(variant.network()) * seedCount + seedIndex).get());
@@ -101,8 +109,8 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
     }
   }
 
-  private Path resolveRunDirectory(Plan.Variant variant, int seedIndex) {
-    return outputDirectory.resolve("runs").resolve(variant.key() + "-" + (seedIndex + 1));
+  private Path resolveRunDirectory(String key, int seedIndex) {
+    return outputDirectory.resolve("runs").resolve(key + "-" + (seedIndex + 1));
   }
 
   private ScenarioSource sampleScenario(Plan.Variant variant, int seedIndex) {
@@ -114,12 +122,13 @@ record PlanSimulator(Plan plan, RunSettings settings, Path outputDirectory) {
   private Simulations.Run runSimulation(
       Plan.Variant variant, int seedIndex, int threadCount, DoubleConsumer progress)
       throws IOException, InterruptedException, ExecutionException {
-    Path directory = resolveRunDirectory(variant, seedIndex);
+    Path directory = resolveRunDirectory(variant.key(), seedIndex);
     RunOutput output = new RunOutput(directory);
     Scenario scenario = sampleScenario(variant, seedIndex).load();
+    RunSettings runSettings = settings.withInstallations(scenario.header());
     Path historyDirectory =
-        output.beginRun(variant.key(), scenario.header(), settings, RunOutput.Hosts.SIMULATED);
-    new Simulator(scenario, settings, threadCount).runScenario(historyDirectory, progress);
+        output.beginRun(variant.key(), scenario.header(), runSettings, RunOutput.Hosts.SIMULATED);
+    new Simulator(scenario, runSettings, threadCount).runScenario(historyDirectory, progress);
     OracleTimes oracleTimes = OracleTimes.computeTimes(Oracle.of(scenario), scenario.notes());
     if (output.finishRun(scenario, oracleTimes, new PrintWriter(Writer.nullWriter())) == 0) {
       PathUtils.deleteDirectory(historyDirectory);

@@ -1,5 +1,6 @@
 package org.vikela.cli.run;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +57,13 @@ final class ClusterOptions {
       description = "This machine's index in --hosts, from 0.")
   private @Nullable Integer hostIndex;
 
+  @Option(
+      names = "--bind",
+      paramLabel = "ADDRESS",
+      description =
+          "The address on which this machine listens for those of --hosts. Default: all interfaces.")
+  private @Nullable InetAddress bindAddress;
+
   /** Parses a number or {@code max}, which is infinity. */
   static double parseSpeed(String text) {
     if (text.equals("max")) {
@@ -87,6 +95,9 @@ final class ClusterOptions {
             Objects.requireNonNullElse(replayerCount, defaultCount),
             1,
             MAX_REPLAYERS);
+    if (hostsFile == null && bindAddress != null) {
+      throw new IllegalArgumentException("--bind requires --hosts");
+    }
     if (hostsFile == null && hostIndex == null) {
       return Topology.createLocal(count);
     }
@@ -95,7 +106,10 @@ final class ClusterOptions {
     }
     HostsFile hosts = HostsFile.read(hostsFile, count, System.getenv(HostsFile.SECRET_VARIABLE));
     return new Topology(
-        hosts, requireRange("--host-index", hostIndex, 0, hosts.machines().size() - 1), count);
+        hosts,
+        requireRange("--host-index", hostIndex, 0, hosts.machines().size() - 1),
+        count,
+        bindAddress == null || bindAddress.isAnyLocalAddress() ? "" : bindAddress.getHostAddress());
   }
 
   int resolveDevicesPerProcess(int localDeviceCount) {

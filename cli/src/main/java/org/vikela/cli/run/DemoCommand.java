@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
       "Each device is a process with its own disk, in a temporary directory. Ctrl-C stops them all."
     },
     footerHeading = "%nExamples:%n",
-    footer = {"  vikela demo", "  vikela demo --speed 120 --once"})
+    footer = {"  vikela demo", "  vikela demo --speed 120 --once", "  vikela demo --signal"})
 public final class DemoCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -50,6 +50,12 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--once", description = "Stop when the sender has the referral's receipt.")
   private boolean once;
 
+  @Option(
+      names = "--signal",
+      description =
+          "Add a hub. The couriers find 30 s of mobile signal, and never meet the clinic.")
+  private boolean signal;
+
   @Override
   public Integer call() throws IOException {
     Timing timing = Timing.createDefault(ClusterOptions.parseSpeed(speed));
@@ -58,7 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
     RunLayout layout = new RunLayout(Files.createTempDirectory("vikela-demo-"));
     Path scenarioDirectory = layout.outputDirectory().resolve("scenario");
-    DemoVillage village = new DemoVillage();
+    DemoVillage village = new DemoVillage(signal);
     ScenarioWriter.writeTables(village, scenarioDirectory);
     Scenario scenario = village.load();
     RunSettings settings = RunSettings.resolve(scenario.header(), Map.of(), 1);
@@ -93,11 +99,14 @@ public final class DemoCommand implements Callable<Integer> {
       devices.add(new LiveView.DeviceView(device.id(), device.village(), device.role(), appUrl));
     }
     try (LiveView view =
-        new LiveView(scenario.contacts(), devices, tracker, cluster::getPresentMicros)) {
+        new LiveView(tracker.getLinks(), devices, tracker, cluster::getPresentMicros)) {
       DemoConsole console = new DemoConsole(spec.commandLine().getOut(), processes, tracker);
-      console.printIntroduction(view.getUrl(), layout.outputDirectory(), speed);
-      long referralId = console.sendReferral();
-      cluster.awaitEnd(() -> console.printNewSteps(referralId) && once);
+      console.printIntroduction(view.getUrl(), layout.outputDirectory(), speed, signal);
+      cluster.awaitEnd(
+          () ->
+              cluster.getPresentMicros() >= DemoVillage.REFERRAL_MICROS
+                  && console.followReferral()
+                  && once);
     }
   }
 

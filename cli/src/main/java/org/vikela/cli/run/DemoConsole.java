@@ -2,10 +2,12 @@ package org.vikela.cli.run;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
@@ -23,7 +25,7 @@ final class DemoConsole {
   private static final String INTRODUCTION =
       """
 
-      The village is running at %1$s times real time. No worker ever meets the clinic.
+      The village is running at %1$s times real time. %13$s
 
         Live view       %2$s
         Worker's app    %3$s
@@ -47,6 +49,7 @@ final class DemoConsole {
   private final ClusterFile.DeviceEntry destination;
   private final NoteTracker tracker;
   private final PathPrinter pathPrinter;
+  private @Nullable Long referralId;
   private boolean reported;
 
   DemoConsole(PrintWriter output, ClusterFile processes, NoteTracker tracker) {
@@ -57,7 +60,8 @@ final class DemoConsole {
     destination = processes.getDevice(DemoVillage.DESTINATION_ID);
   }
 
-  void printIntroduction(String liveViewUrl, Path outputDirectory, String speed) {
+  void printIntroduction(
+      String liveViewUrl, Path outputDirectory, String speed, boolean hasSignal) {
     output.print(
         INTRODUCTION.formatted(
             speed,
@@ -71,7 +75,10 @@ final class DemoConsole {
             Base64.getEncoder().encodeToString(EXAMPLE_NOTE.getBytes(StandardCharsets.UTF_8)),
             quoteShellWord(outputDirectory.toString()),
             EXAMPLE_NOTE,
-            quoteShellWord(System.getProperty("vikela.command", "vikela"))));
+            quoteShellWord(System.getProperty("vikela.command", "vikela")),
+            hasSignal
+                ? "Nobody meets the clinic: couriers find 30 s of signal."
+                : "No worker ever meets the clinic."));
     output.flush();
   }
 
@@ -80,7 +87,7 @@ final class DemoConsole {
   }
 
   /** Sends the referral through the sender's HTTP API, and returns its message id. */
-  long sendReferral() throws IOException {
+  private long sendReferral() throws IOException {
     NoteRequest note =
         new NoteRequest(
             DemoVillage.DESTINATION_ID,
@@ -93,8 +100,16 @@ final class DemoConsole {
         MessageIds.parse(sender.createClient().sendMessage(note).path("message_id").asText()));
   }
 
-  /** Returns whether the sender has seen the note's outcome. */
-  boolean printNewSteps(long messageId) {
+  /** Sends the referral on the first call. Returns whether its sender has seen its outcome. */
+  boolean followReferral() {
+    if (referralId == null) {
+      try {
+        referralId = sendReferral();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    long messageId = referralId;
     if (!reported) {
       tracker.listProgress().stream()
           .filter(progress -> progress.messageId() == messageId)

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.vikela.analysis.RunAnalysis;
 import org.vikela.history.RunInputs;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Fingerprint;
@@ -19,6 +20,11 @@ import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.launcher.Capacity;
 import org.vikela.replay.cluster.launcher.Cluster;
 import org.vikela.replay.cluster.launcher.RunDirectory;
+import org.vikela.replay.cluster.launcher.WeightAgreement;
+import org.vikela.replay.cluster.timeline.MachineUsage;
+import org.vikela.replay.cluster.timeline.Phase;
+import org.vikela.replay.cluster.timeline.TimelineRecorder;
+import org.vikela.replay.cluster.usage.CoreSpeed;
 import org.vikela.replay.scheduler.RunProgress;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.DeviceSpec;
@@ -27,6 +33,7 @@ import org.vikela.scenario.ScenarioSource;
 import org.vikela.scenario.oracle.Oracle;
 import org.vikela.scenario.oracle.OracleTimes;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -45,9 +52,19 @@ import picocli.CommandLine.Spec;
       "  vikela replay nation --output runs/nation --hosts hosts.txt --host-index 17"
     })
 public final class ReplayCommand implements Callable<Integer> {
+  private static final int CALIBRATION_MILLIS = 2_000;
+  private static final int QUICK_CALIBRATION_MILLIS = 250;
+
   @Spec private CommandSpec spec = CommandSpec.create();
   @Mixin private RunOptions options = new RunOptions();
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  private record Run(
+      ClusterConfig config,
+      Scenario slice,
+      Supplier<OracleTimes> oracleTimes,
+      boolean resumed,
+      double coreSpeed) {}
 
   @Override
   public Integer call() throws IOException {
@@ -57,12 +74,11 @@ public final class ReplayCommand implements Callable<Integer> {
     RunSettings given = options.resolveSettings(source.getHeader());
     List<DeviceSpec> devices = source.getHeader().devices();
     Topology topology = clusterOptions.resolveTopology(devices.size());
-    Placement placement = topology.placeDevices(devices);
-    IntPredicate isLocal = device -> placement.getMachine(device) == topology.machineIndex();
-    int devicesPerProcess =
-        clusterOptions.resolveDevicesPerProcess(
-            (int) IntStream.range(0, devices.size()).filter(isLocal).count());
-    Scenario slice = source.loadSlice(isLocal);
+    IntPredicate isLocal = selectLocalDevices(topology, devices);
+    int devicesPerProcess = resolveDevicesPerProcess(topology, devices);
+    boolean weighted = WeightAgreement.isRequired(topology, timing, devices.size());
+    // A weighted run knows its slice only once the machines agree, which needs the titles' sizes.
+    Scenario slice = source.loadSlice(weighted ? device -> false : isLocal);
     RunLayout layout = new RunLayout(options.getOutputDirectory().toAbsolutePath());
     try (RunDirectory directory = new RunDirectory(layout)) {
       Optional<Integer> resumedFileScale = directory.findResumedFileScale();
@@ -81,22 +97,112 @@ public final class ReplayCommand implements Callable<Integer> {
               timing,
               devicesPerProcess,
               Fingerprint.compute(options.getScenarioDirectory(), settings, topology, timing));
+      double coreSpeed =
+          weighted
+              ? CoreSpeed.measureSpeed(
+                  Runtime.getRuntime().availableProcessors(), CALIBRATION_MILLIS)
+              : CoreSpeed.measureSpeed(1, QUICK_CALIBRATION_MILLIS);
+      if (weighted) {
+        topology = topology.withWeights(findWeights(config, directory, coreSpeed));
+        config = config.withPlacement(topology, resolveDevicesPerProcess(topology, devices));
+        slice = source.loadSlice(selectLocalDevices(topology, devices));
+      }
       if (resumedFileScale.isEmpty()) {
-        RunOutput.Hosts hosts =
-            new RunOutput.Hosts(
-                "replay",
-                topology.getMachineCount(),
-                topology.machineIndex(),
-                placement::getMachine);
-        Path historyDirectory =
-            output.beginRun(options.getScenarioName(), slice.header(), settings, hosts);
-        RunInputs.write(historyDirectory, config.fingerprint().digestsByInput().toString());
+        beginRun(config, slice, output);
       }
       directory.prepareRun(config);
+      if (resumedFileScale.isPresent()) {
+        // The reduction of a stop would be stale.
+        RunAnalysis.deleteResults(layout.outputDirectory());
+      }
       Supplier<OracleTimes> oracleTimes = prepareOracle(source, slice, topology);
-      runCluster(config, slice, resumedFileScale.isPresent());
-      int exitCode = output.finishRun(slice, oracleTimes.get(), spec.commandLine().getOut());
+      return completeRun(
+          new Run(config, slice, oracleTimes, resumedFileScale.isPresent(), coreSpeed),
+          directory,
+          output);
+    }
+  }
+
+  private static IntPredicate selectLocalDevices(Topology topology, List<DeviceSpec> devices) {
+    Placement placement = topology.placeDevices(devices);
+    return device -> placement.getMachine(device) == topology.machineIndex();
+  }
+
+  private static int countLocalDevices(Topology topology, List<DeviceSpec> devices) {
+    return (int)
+        IntStream.range(0, devices.size()).filter(selectLocalDevices(topology, devices)).count();
+  }
+
+  private int resolveDevicesPerProcess(Topology topology, List<DeviceSpec> devices) {
+    return clusterOptions.resolveDevicesPerProcess(countLocalDevices(topology, devices));
+  }
+
+  private List<Integer> findWeights(ClusterConfig config, RunDirectory directory, double coreSpeed)
+      throws IOException {
+    Optional<List<Integer>> resumed = directory.findResumedWeights();
+    if (resumed.isPresent()) {
+      // Other weights are those of a run with other machines, which is refused as a changed
+      // command.
+      return resumed
+          .filter(weights -> weights.size() == config.topology().getMachineCount())
+          .orElse(List.of());
+    }
+    spec.commandLine()
+        .getErr()
+        .println("Waiting for the other machines, to place the villages by speed");
+    return new WeightAgreement(config, Runtime.getRuntime().availableProcessors(), coreSpeed)
+        .awaitWeights();
+  }
+
+  private void beginRun(ClusterConfig config, Scenario slice, RunOutput output) throws IOException {
+    Topology topology = config.topology();
+    RunOutput.Hosts hosts =
+        new RunOutput.Hosts(
+            "replay",
+            topology.getMachineCount(),
+            topology.machineIndex(),
+            topology.placeDevices(slice.devices())::getMachine);
+    Path historyDirectory =
+        output.beginRun(options.getScenarioName(), slice.header(), config.settings(), hosts);
+    RunInputs.write(historyDirectory, config.fingerprint().digestsByInput().toString());
+  }
+
+  private int completeRun(Run run, RunDirectory directory, RunOutput output) throws IOException {
+    Topology topology = run.config().topology();
+    long durationMicros = run.slice().durationMicros();
+    try (StopSignal stop = new StopSignal();
+        TimelineRecorder timeline =
+            new TimelineRecorder(
+                run.config().getLayout().outputDirectory(),
+                topology.machineIndex(),
+                durationMicros)) {
+      timeline.start(run.coreSpeed());
+      boolean hasDevices = countLocalDevices(topology, run.slice().devices()) > 0;
+      if (hasDevices) {
+        runCluster(run, timeline.getUsage(), stop);
+      } else {
+        spec.commandLine()
+            .getErr()
+            .println("This machine gets no villages, as it is under half as fast as the others");
+      }
+      long reachedMicros =
+          hasDevices && stop.isReceived() ? timeline.getUsage().getMinMicros() : durationMicros;
+      if (topology.getMachineCount() == 1) {
+        // 'check' reads the history of a single machine in place, so a signal need not wait.
+        if (stop.isReceived()) {
+          return ExitCode.SOFTWARE;
+        }
+        stop.allowExit();
+      }
+      timeline.beginPhase(Phase.REDUCE);
+      PrintWriter results = spec.commandLine().getOut();
+      if (reachedMicros < durationMicros) {
+        output.finishStoppedRun(run.slice(), run.oracleTimes().get(), reachedMicros, results);
+        return ExitCode.SOFTWARE;
+      }
+      int exitCode = output.finishRun(run.slice(), run.oracleTimes().get(), results);
       directory.endRun(topology);
+      timeline.beginPhase(Phase.DONE);
       return exitCode;
     }
   }
@@ -109,24 +215,26 @@ public final class ReplayCommand implements Callable<Integer> {
         : () -> OracleTimes.computeTimes(Oracle.of(source), slice.notes());
   }
 
-  private void runCluster(ClusterConfig config, Scenario slice, boolean resumed)
-      throws IOException {
+  private void runCluster(Run run, MachineUsage usage, StopSignal stop) throws IOException {
+    ClusterConfig config = run.config();
     PrintWriter log = spec.commandLine().getErr();
-    try (Cluster cluster = new Cluster(config, slice)) {
+    try (Cluster cluster = new Cluster(config, run.slice(), usage)) {
       log.printf(
           "%s %d replayer(s) and %d process(es) of up to %d device(s), at file scale %d%n",
-          resumed ? "Resuming an interrupted run with" : "Starting",
+          run.resumed() ? "Resuming an interrupted run with" : "Starting",
           config.topology().replayersPerMachine(),
           cluster.getHostCount(),
           config.devicesPerProcess(),
           config.settings().fileScale());
-      cluster.start();
+      if (!cluster.start(stop::isReceived)) {
+        return;
+      }
       log.println("URLs and tokens are in " + config.getLayout().getClusterFile());
-      try (RunProgress progress = new RunProgress("replay", slice.durationMicros(), log)) {
+      try (RunProgress progress = new RunProgress("replay", run.slice().durationMicros(), log)) {
         cluster.awaitEnd(
             () -> {
               progress.accept(cluster.getProgress());
-              return false;
+              return stop.isReceived();
             });
       }
     }

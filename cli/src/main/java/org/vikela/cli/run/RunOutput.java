@@ -19,6 +19,7 @@ import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Destinations;
 import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Micros;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.oracle.OracleTimes;
@@ -108,8 +109,30 @@ public final class RunOutput {
    * @return the exit status
    */
   public int finishRun(Scenario scenario, OracleTimes times, PrintWriter output) {
-    double wallSeconds = (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
-    RunVerdict verdict = RunAnalysis.analyzeRun(outputDirectory, scenario, times, wallSeconds);
+
+    return printVerdict(
+        RunAnalysis.analyzeRun(outputDirectory, scenario, times, measureWallSeconds()), output);
+  }
+
+  /**
+   * Writes the reduction of one machine of several, whose earliest device is at {@code
+   * reachedMicros}.
+   */
+  void finishStoppedRun(Scenario slice, OracleTimes times, long reachedMicros, PrintWriter output) {
+    output.printf(
+        "Stopped with every device at hour %d or later. Repeating the command resumes the run.%n",
+        reachedMicros / Micros.PER_HOUR);
+    printVerdict(
+        RunAnalysis.analyzeStoppedMachine(
+            outputDirectory, slice, times, measureWallSeconds(), reachedMicros),
+        output);
+  }
+
+  private double measureWallSeconds() {
+    return (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
+  }
+
+  private static int printVerdict(RunVerdict verdict, PrintWriter output) {
     output.println(verdict.digest());
     output.flush();
     return verdict.exitCode();

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     footerHeading = "%nExample:%n",
     footer = "  vikela scenario validate runs/district")
 final class ValidateCommand implements Runnable {
-  private static final List<Integer> DEADLINE_HOURS = List.of(24, 72);
+  private static final List<Integer> DEADLINE_HOURS = List.of(2, 6, 24, 72);
 
   @Mixin private ScenarioParameter parameter;
 

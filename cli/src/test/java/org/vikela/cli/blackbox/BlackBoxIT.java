@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,9 +21,11 @@ import org.vikela.cli.blackbox.log.Event;
 import org.vikela.cli.blackbox.log.EventLog;
 import org.vikela.cli.blackbox.validator.RecordValidator;
 import org.vikela.cli.run.ClusterProcess;
+import org.vikela.cli.run.Paced;
 import picocli.CommandLine;
 
 /** The promises as HTTP clients see them, while devices and replayers get SIGKILL and SIGSTOP. */
+@Paced
 class BlackBoxIT {
   private static final String RECORD_FILE_NAME = "record.jsonl";
 
@@ -54,7 +57,9 @@ class BlackBoxIT {
     assertPromisesHold(List.of(recordFile), REQUIRED_STATISTICS, 1);
   }
 
+  /** {@code .ci/run} runs this alone, since even the other paced tests can make its cluster lag. */
   @Test
+  @Tag("exclusive")
   void orderHoldsThroughMissingNotesAndALostMachine(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Path hostsFile = directory.resolve("hosts");

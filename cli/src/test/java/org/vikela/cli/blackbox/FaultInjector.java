@@ -168,13 +168,16 @@ final class FaultInjector {
     if (process.isEmpty()) {
       return false;
     }
+    // Any replayer can be the arbiter of a device's encounter.
+    List<String> devices =
+        kind.clusterField.equals("replayers")
+            ? context.devices()
+            : context.listLocalDevices().stream()
+                .filter(device -> entries.required(device).required("pid").asLong() == pid)
+                .toList();
     long nowMillis = System.currentTimeMillis();
     sendSignal(kind.signal, process.get());
     if (kind == Kind.KILL_DEVICE) {
-      List<String> devices =
-          context.listLocalDevices().stream()
-              .filter(device -> entries.required(device).required("pid").asLong() == pid)
-              .toList();
       context
           .log()
           .appendEvent(new Event.ProcessDown(devices, nowMillis, System.currentTimeMillis()));
@@ -182,7 +185,7 @@ final class FaultInjector {
     if (kind.signal.equals("STOP")) {
       resumeMillisByProcess.put(process.get(), nowMillis + random.nextInt(MAX_PAUSE_MILLIS));
     }
-    context.log().appendEvent(new Event.FaultInjected(nowMillis, kind.name(), pid));
+    context.log().appendEvent(new Event.FaultInjected(nowMillis, kind.name(), pid, devices));
     return true;
   }
 

@@ -165,6 +165,44 @@ class FleetCommandTest {
     assertThat(runCommand(2, "program", "headquarters", directory, "amina")).contains("revoked");
   }
 
+  @Test
+  void outcomeReachesTheOutboxAndTheMonthlyFigure() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    String messageId = clinic.sendNote(NoteRequest.of("amina", new byte[] {'a'}, Priority.URGENT));
+    clinic.waitForState("/v1/messages/" + messageId, "delivered");
+    String sender = "-d=" + program.getDataDirectory("clinic").path();
+    String nurse = "-d=" + program.getDataDirectory("amina").path();
+    assertThat(runCommand(0, "outbox", sender)).contains("NOT YET SEEN");
+
+    assertThat(
+            runCommand(
+                0,
+                "inbox",
+                nurse,
+                "--set-status=1",
+                "--state=completed",
+                "--instructions=Rest",
+                "--follow-up=2027-03-31"))
+        .contains("Status: completed on amina");
+    assertThat(runCommand(2, "inbox", nurse, "--set-status=1", "--state=arrived"))
+        .contains("already completed");
+    amina.waitForValue("/v1/inbox/1", "/status/statements/1/delivered", "true");
+
+    assertThat(runCommand(0, "outbox", sender, "--follow-ups", "--search=amina"))
+        .contains("FOLLOW UP on 2027-03-31", "Rest");
+    runCommand(0, "outbox", sender, messageId, "--followed-up");
+    assertThat(runCommand(0, "outbox", sender, "--follow-ups")).contains("No notes");
+    assertThat(runCommand(0, "referrals", sender))
+        .containsPattern("Maseno +1 +1 +1 +1 +1 +1 +0 +none")
+        .contains("juma");
+    assertThat(runCommand(0, "referrals", sender, "--csv", "--village=maseno"))
+        .contains("\"shown_24h_max\"", "\"Maseno\",\"1\"")
+        .doesNotContain("Kisian");
+    assertThat(runCommand(2, "referrals", sender, "--month=March")).contains("month");
+    assertThat(runCommand(2, "referrals", nurse)).contains("clinic");
+  }
+
   private String runFleet(String deviceId, int expectedStatus, String... options) {
     Stream<String> command =
         Stream.of("fleet", "-d", program.getDataDirectory(deviceId).path().toString());

@@ -82,6 +82,20 @@ class CutCommandTest {
   }
 
   @Test
+  void deviceOfAnotherDistrictSuppliesNoCut() {
+    runProgram(0, "edit", "office", "--district", "Siaya");
+    runProgram(0, "edit", "clinic", "--district", "Busia");
+    runProgram(0, "retire", "office");
+
+    assertThat(runOnClinic(0, "push"))
+        .contains("no cut of library changes was signed for office: this device lacks the catalog");
+    assertThat(runOnClinic(0, "cut", "office")).contains("use a hub or a device with no district");
+
+    assertThat(runProgram(0, "edit", "clinic", "--no-district")).contains("'Busia' to none");
+    assertThat(runOnClinic(0, "push")).contains("keeps 1 of office's");
+  }
+
+  @Test
   void enrolmentServersPushSignsTheCut() throws Exception {
     runProgram(0, "revoke", "office");
     RosterPusher pusher =

@@ -25,16 +25,16 @@ class EarlierProgramTest {
       throws Exception {
     Path directory = program.getDirectory();
     release.extractProgram(directory);
-    // The archive has the same programme key in every run.
-    program.deleteRosterCopy();
+    assertSameRows(runCommand(0, "program", "list", directory), "program-list.txt");
+    boolean hasInvitations = Files.exists(directory.resolve("invitations.json"));
     TestNode clinic = program.startNode("clinic");
     runCommand(0, "program", "push", directory, "-d", program.getDataDirectory("clinic").path());
 
-    assertSameRows(runCommand(0, "program", "list", directory), "program-list.txt");
-    if (Files.exists(directory.resolve("invitations.json"))) {
+    if (hasInvitations) {
       // The invitation is open for a year after the capture, and then expired.
       String invitations = runCommand(0, "program", "invitations", directory);
       assertSameRows(invitations.replace("expired", "open"), "program-invitations.txt");
+      assertThat(directory.resolve("invitations.json")).doesNotExist();
     }
     runCommand(0, "program", "enroll", directory, "pili", "--village", "Maseno");
     program.startNode("pili", clinic).deliverNote("clinic", "from a new device");
@@ -45,7 +45,6 @@ class EarlierProgramTest {
   void facilityKeepsTheReleasesKeyUntilAMemberLeaves(String version) throws Exception {
     Path directory = program.getDirectory();
     new CapturedRelease(version).extractProgram(directory);
-    program.deleteRosterCopy();
     program.startNode("clinic");
     runCommand(0, "program", "push", directory, "-d", program.getDataDirectory("clinic").path());
     byte[] issuedKey = readFacilityKey();
@@ -57,9 +56,26 @@ class EarlierProgramTest {
     assertThat(readFacilityKey()).isNotEqualTo(issuedKey);
   }
 
+  @ParameterizedTest
+  @MethodSource("org.vikela.node.testing.CapturedRelease#listReleases")
+  void forkedProgramsMergeToTheSameRosterEitherWay(CapturedRelease release) throws Exception {
+    Path directory = program.getDirectory();
+    release.extractProgram(directory);
+    Path fork = directory.resolve("fork");
+
+    runCommand(0, "program", "merge", fork, directory);
+    runCommand(0, "program", "merge", directory, fork);
+
+    String members = runCommand(0, "program", "list", directory);
+    assertThat(members).containsPattern("baraka.*revoked").containsPattern("tabu.*revoked");
+    assertThat(members)
+        .doesNotContain("CONFLICTS")
+        .isEqualTo(runCommand(0, "program", "list", fork));
+  }
+
   private byte[] readFacilityKey() throws Exception {
     Roster roster = DataDirectory.readRoster(program.getDirectory().resolve("roster.bin"));
-    return roster.getLog().getKeys(roster.findMember("maseno").version()).agreementKey();
+    return roster.getKeys(roster.findMember("maseno")).agreementKey();
   }
 
   /** A later release may append columns and lines. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.node.program.Invitation;
+import org.vikela.node.program.ProgramDirectory;
 
 /** Open invitations outlive later commands, in the backup and on the sheet. */
 class InvitationBackupTest extends RegisterFixture {
@@ -47,7 +48,7 @@ class InvitationBackupTest extends RegisterFixture {
   }
 
   @Test
-  void firstChangeBacksUpTheInvitationsOfAnEarlierRelease() throws IOException {
+  void firstChangeRestoresTheInvitationsToARosterWithoutThem() throws IOException {
     List<Invitation> expected = readInvitations();
     assertThat(runProgram("enroll", "mercy", "--village=Kisian")).isZero();
     Files.write(
@@ -118,5 +119,6 @@ class InvitationBackupTest extends RegisterFixture {
       Files.copy(directory.resolve(name), spareDirectory.resolve(name));
     }
     directory = spareDirectory;
+    Files.delete(ProgramDirectory.getStateFile(directory, ".invitations"));
   }
 }

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,12 +24,10 @@ import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterFile;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.program.Facilities;
 import org.vikela.node.program.Invitation;
 import org.vikela.node.program.Invitations;
 import org.vikela.node.program.ProgramDirectory;
-import org.vikela.node.program.RosterCopy;
 
 /** Commands for ids that are invited, and not yet enrolled. */
 class InviteCommandTest {
@@ -43,6 +40,7 @@ class InviteCommandTest {
   private static final Enrolment JOY = new Enrolment("joy", "Joy Akinyi", "Kisian", true);
 
   @TempDir Path directory;
+  private final StringWriter output = new StringWriter();
 
   @BeforeEach
   void inviteWorkers() throws IOException {
@@ -69,6 +67,18 @@ class InviteCommandTest {
     assertThat(renewed.symbols().equals(symbols)).isEqualTo(!expired);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementWarnsOnlyOfAnActiveHandset(boolean revoked) {
+    if (revoked) {
+      assertThat(runProgram("revoke", "office")).isZero();
+    }
+
+    assertThat(runProgram("invite", "office", "--replace")).isZero();
+
+    assertThat(output.toString().contains("An old handset works")).isEqualTo(!revoked);
+  }
+
   @Test
   void expiredInvitationDecidesNoFacilitysVillage() throws IOException {
     inviteExpiredWorker("Luanda");
@@ -83,42 +93,37 @@ class InviteCommandTest {
   void restoreReopensNoReplacedOrRevokedCode(boolean revokes) throws IOException {
     assertThat(runProgram("revoke", "office")).isZero();
     assertThat(runProgram("invite", "office", "--replace")).isZero();
-    Path file = directory.resolve("invitations.json");
+    String endedSymbols = readInvitations().get(2).symbols();
+    Path file = getRosterFile();
     byte[] backup = Files.readAllBytes(file);
     assertThat(
             revokes
                 ? runProgram("revoke", "office")
                 : runProgram("invite", "office", "--replace", "--name", "Office 2"))
         .isZero();
-    assertThat(readInvitations()).hasSize(3);
+    List<Invitation> expected = readInvitations();
 
     Files.write(file, backup);
 
-    assertThat(readInvitations())
-        .filteredOn(
-            invitation ->
-                revokes || invitation.getState(null, Instant.now()) != Invitation.State.EXPIRED)
-        .map(invitation -> invitation.enrolment().deviceId())
-        .containsExactly("grace", "joy");
+    assertThat(readInvitations()).hasSize(3).isEqualTo(expected);
+    assertThat(new Invitations(directory, Clock.systemUTC()).listOpenInvitations())
+        .map(Invitation::symbols)
+        .doesNotContain(endedSymbols);
   }
 
   @Test
-  void renewalAfterARestoreKeepsTheDetailsOfAReplacedCode() throws IOException {
-    Path file = directory.resolve("invitations.json");
-    byte[] backup = Files.readAllBytes(file);
-    String replacedSymbols = readInvitations().get(1).symbols();
+  void renewalAfterARestoreKeepsTheLaterCodeAndDetails() throws IOException {
+    byte[] backup = Files.readAllBytes(getRosterFile());
     assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
     syncFacility("lab");
     Invitation expected = readInvitations().get(1);
-    Files.write(file, backup);
+    Files.write(getRosterFile(), backup);
 
     assertThat(runProgram("uninvite", "grace")).isZero();
-    assertThat(readInvitations().get(0).getState(null, Instant.now()))
-        .isEqualTo(Invitation.State.EXPIRED);
     assertThat(runProgram("invite", "joy", "--days", "30")).isZero();
 
     Invitation renewed = readInvitations().get(0);
-    assertThat(renewed.symbols()).isNotEqualTo(replacedSymbols);
+    assertThat(renewed.symbols()).isEqualTo(expected.symbols());
     assertThat(renewed.enrolment()).isEqualTo(expected.enrolment());
     assertThat(renewed.facilities()).isNotEmpty().isEqualTo(expected.facilities());
   }
@@ -131,94 +136,52 @@ class InviteCommandTest {
   }
 
   @Test
-  void restoreAppliesNoCorrectionThatThisMachineHasSeenSuperseded() throws IOException {
-    byte[] backup = supersedeCorrectionOnAnotherMachine();
-    syncFacility("");
-
-    Files.write(directory.resolve("invitations.json"), backup);
-
-    assertThat(readInvitations().get(1).facilities()).isEmpty();
-  }
-
-  @Test
   void restoreAfterAMoveAppliesNoSupersededCorrection(@TempDir Path parent) throws IOException {
     directory = Files.move(directory, parent.resolve("original"));
     byte[] backup = supersedeCorrectionOnAnotherMachine();
     directory = Files.move(directory, parent.resolve("moved"));
     syncFacility("");
 
-    Files.write(directory.resolve("invitations.json"), backup);
+    Files.write(getRosterFile(), backup);
 
     assertThat(readInvitations().get(1).facilities()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(message = "facilities after an unread correction")
-  void restoreAppliesNoCorrectionThatWasSupersededUnread() throws IOException {
+  void mergeEndsACorrectionThatWasSupersededUnread(@TempDir Path other) throws IOException {
     byte[] backup = supersedeCorrectionOnAnotherMachine();
+    Files.copy(getRosterFile(), other.resolve("roster.bin"));
+    Files.write(getRosterFile(), backup);
+    // As for any laptop that works apart, nothing on this machine tells of the other's change.
+    assertThat(readInvitations().get(1).facilities()).hasSize(1);
 
-    Files.write(directory.resolve("invitations.json"), backup);
+    assertThat(runProgram("merge", other.toString())).isZero();
 
-    assertThat(readInvitations().get(1).facilities())
-        .as("facilities after an unread correction")
-        .isEmpty();
+    assertThat(readInvitations().get(1).facilities()).isEmpty();
   }
 
-  @Test
-  void unlockedReadWritesNoCorrection() throws IOException {
-    supersedeCorrectionOnAnotherMachine();
-    byte[] expected = Files.readAllBytes(getCorrectionsFile());
-
-    assertThat(runProgram("invitations")).isZero();
-
-    assertThat(getCorrectionsFile()).hasBinaryContent(expected);
-  }
-
-  @Test
-  void listingAnotherCopyChangesNoInvitation() throws IOException {
-    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listingOrPreviewInAnotherCopyChangesNoInvitation(boolean previews) throws IOException {
     List<Invitation> expected = readInvitations();
+    byte[] original = Files.readAllBytes(getRosterFile());
+    byte[] state = Files.readAllBytes(getStateFile());
+    assertThat(runProgram("invite", "joy", "--name", "Test")).isZero();
+    Files.write(getStateFile(), state);
 
-    runOnAnotherCopy("invitations");
+    assertThat(
+            previews
+                ? runProgram("sync", "--csv", writeRegister(REGISTER))
+                : runProgram("invitations"))
+        .isZero();
 
-    assertThat(readInvitations()).isEqualTo(expected);
-  }
-
-  @Test
-  void previewInAnotherCopyChangesNoInvitation() throws IOException {
-    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
-    List<Invitation> expected = readInvitations();
-
-    runOnAnotherCopy("sync", "--csv", writeRegister(REGISTER));
-
-    assertThat(readInvitations())
-        .as("invitations after a preview in another copy")
-        .isEqualTo(expected);
-  }
-
-  @Test
-  void changeInAnotherDirectoryExpiresNoOtherWorkersCode(@TempDir Path copy) throws IOException {
-    assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
-    List<Invitation> expected = readInvitations();
-    byte[] original = replaceCodeOnAnotherMachine();
-    for (String name : List.of("program.key", "roster.bin", "invitations.json")) {
-      Files.copy(directory.resolve(name), copy.resolve(name));
-    }
-    Files.write(directory.resolve("invitations.json"), original);
-
-    new Invitations(copy, Clock.systemUTC())
-        .issueInvitations(
-            List.of(new Enrolment("mary", "Mary", "Town", false)),
-            Map.of(),
-            false,
-            Duration.ofDays(1));
-
+    Files.write(getRosterFile(), original);
     assertThat(readInvitations()).isEqualTo(expected);
   }
 
   @Test
   void secondRestoreReopensNoCodeOfAnUninvitedWorker() throws IOException {
-    Path file = directory.resolve("invitations.json");
+    Path file = getRosterFile();
     byte[] olderBackup = Files.readAllBytes(file);
     assertThat(runProgram("invite", "joy", "--name", "Joy Otieno")).isZero();
     byte[] newerBackup = Files.readAllBytes(file);
@@ -233,33 +196,30 @@ class InviteCommandTest {
   }
 
   @Test
-  @ExpectedToFail(message = "invitations on another machine")
-  void restoreOnAnotherMachineReopensNoCancelledCode() throws IOException {
-    Path file = directory.resolve("invitations.json");
-    byte[] backup = Files.readAllBytes(file);
-    assertThat(runProgram("uninvite", "joy")).isZero();
+  void restoreOnAnotherMachineConfirmsCodesOnlyOnRequest() throws IOException {
+    Invitations invitations = new Invitations(directory, Clock.systemUTC());
+    Files.delete(getStateFile());
 
-    Files.write(file, backup);
-    Files.delete(
-        Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", "cancelled")));
+    assertThat(runProgram("invite", "--csv", writeRegister(REGISTER), "--days", "9")).isZero();
+    assertThat(invitations.listUnconfirmedCodes()).hasSize(2);
 
-    assertThat(readInvitations()).as("invitations on another machine").hasSize(1);
+    assertThat(runProgram("invitations", "--confirm")).isZero();
+    assertThat(invitations.listUnconfirmedCodes()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(message = "invitations with a later one")
   void restoreLosesNoLaterInvitation() throws IOException {
-    byte[] backup = Files.readAllBytes(directory.resolve("invitations.json"));
+    byte[] backup = Files.readAllBytes(getRosterFile());
     assertThat(runProgram("invite", "mary", "--village", "Town")).isZero();
 
-    Files.write(directory.resolve("invitations.json"), backup);
+    Files.write(getRosterFile(), backup);
 
     assertThat(readInvitations()).as("invitations with a later one").hasSize(3);
   }
 
   @Test
   void restoreReopensNoCancelledCode() throws IOException {
-    Path file = directory.resolve("invitations.json");
+    Path file = getRosterFile();
     byte[] backup = Files.readAllBytes(file);
     assertThat(runProgram("uninvite", "joy")).isZero();
 
@@ -270,7 +230,7 @@ class InviteCommandTest {
 
   @Test
   void restoreRevertsNoCorrection() throws IOException {
-    Path file = directory.resolve("invitations.json");
+    Path file = getRosterFile();
     byte[] backup = Files.readAllBytes(file);
     for (String village : List.of("Ahero", "Kisian", "Luanda")) {
       String register = "device_id,village,publisher,facility\njoy," + village + ",no,\n";
@@ -294,7 +254,7 @@ class InviteCommandTest {
       RosterEntry entry = RosterEntry.sign(variant, keys.getPublicKeys(), keys);
       program.changeRoster(
           authority -> {
-            authority.appendSignedEntries(List.of(entry));
+            authority.getMerger().mergeEntries(List.of(entry));
             return entry;
           });
     }
@@ -385,43 +345,23 @@ class InviteCommandTest {
     assertThat(listFacilityVillages()).containsExactly("Maseno", "Maseno", "Maseno");
   }
 
-  /** Adds joy to a facility and removes her. Returns the invitations file from before both. */
+  /** Adds joy to a facility and removes her. Returns the roster file from before both. */
   private byte[] supersedeCorrectionOnAnotherMachine() throws IOException {
     syncFacility("");
-    byte[] backup = Files.readAllBytes(directory.resolve("invitations.json"));
+    byte[] backup = Files.readAllBytes(getRosterFile());
     syncFacility("lab");
-    byte[] corrections = Files.readAllBytes(getCorrectionsFile());
+    byte[] state = Files.readAllBytes(getStateFile());
     syncFacility("");
-    Files.write(getCorrectionsFile(), corrections);
+    Files.write(getStateFile(), state);
     return backup;
   }
 
-  /** Runs {@code command} on an invitations file in which another machine replaced joy's code. */
-  private void runOnAnotherCopy(String command, String... arguments) throws IOException {
-    byte[] original = replaceCodeOnAnotherMachine();
-    assertThat(runProgram(command, arguments)).isZero();
-    Files.write(directory.resolve("invitations.json"), original);
+  private Path getRosterFile() {
+    return ProgramDirectory.getRosterFile(directory);
   }
 
-  /** Returns the invitations file from before the replacement of joy's code. */
-  private byte[] replaceCodeOnAnotherMachine() throws IOException {
-    Path file = directory.resolve("invitations.json");
-    Path cancelledFile = getStateFile("cancelled");
-    byte[] original = Files.readAllBytes(file);
-    byte[] corrections = Files.readAllBytes(getCorrectionsFile());
-    byte[] cancelledCodes = Files.readAllBytes(cancelledFile);
-    assertThat(runProgram("invite", "joy", "--name", "Test")).isZero();
-    Files.write(getCorrectionsFile(), corrections);
-    Files.write(cancelledFile, cancelledCodes);
-    return original;
-  }
-
-  private Path getCorrectionsFile() throws IOException {
-    return getStateFile("corrected");
-  }
-
-  private Path getStateFile(String extension) throws IOException {
-    return Path.of(new RosterCopy(directory).getFile().toString().replaceFirst("bin$", extension));
+  private Path getStateFile() throws IOException {
+    return ProgramDirectory.getStateFile(directory, ".invitations");
   }
 
   private void syncFacility(String facilityId) throws IOException {
@@ -456,7 +396,7 @@ class InviteCommandTest {
   }
 
   private int runProgram(String command, String... arguments) {
-    PrintWriter writer = new PrintWriter(new StringWriter());
+    PrintWriter writer = new PrintWriter(output);
     return VikelaCommand.createCommandLine()
         .setOut(writer)
         .setErr(writer)

@@ -147,7 +147,7 @@ class ProgramCommandTest {
       assertThat(runProgram("enroll", "w" + index, "--village", spellings.get(index))).isZero();
 
       Member member = readIdentity("w" + index).getMember();
-      assertThat(member.villageIndex()).isEqualTo(1);
+      assertThat(member.villageIndex()).isEqualTo(readIdentity("w0").getMember().villageIndex());
       assertThat(member.enrolment().village()).isEqualTo("Ségou Koura");
     }
   }

@@ -374,7 +374,7 @@ class SyncCommandTest extends RegisterFixture {
 
   private byte[] readSigningKey(String deviceId) throws IOException {
     Roster roster = readRoster();
-    return roster.getLog().getKeys(roster.findMember(deviceId).version()).signingKey();
+    return roster.getKeys(roster.findMember(deviceId)).signingKey();
   }
 
   private int syncWorkbook(String facilityCell, String totalCell) throws IOException {

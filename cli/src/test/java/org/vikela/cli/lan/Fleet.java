@@ -29,13 +29,22 @@ final class Fleet implements Closeable {
   private final List<NodeProcess> nodes = new ArrayList<>();
   private final List<LinkRelay> relays = new ArrayList<>();
 
+  /** Creates no programme. */
+  Fleet() throws IOException {}
+
   Fleet(int nodeCount) throws IOException, InterruptedException {
     List<String> deviceIds =
         IntStream.range(0, nodeCount).mapToObj(index -> "device-" + index).toList();
     runCommand("program init program --publisher device-0 " + String.join(" ", deviceIds));
     for (String deviceId : deviceIds) {
-      nodes.add(new NodeProcess(this, deviceId));
+      addNode(deviceId);
     }
+  }
+
+  NodeProcess addNode(String deviceId) throws IOException {
+    NodeProcess node = new NodeProcess(this, deviceId);
+    nodes.add(node);
+    return node;
   }
 
   Path getDirectory() {
@@ -91,12 +100,14 @@ final class Fleet implements Closeable {
     return new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
   }
 
-  void runCommand(String arguments) throws IOException, InterruptedException {
+  /** Returns the command's output. */
+  String runCommand(String arguments) throws IOException, InterruptedException {
     Process process = createCommand(arguments).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException("vikela " + arguments + " failed: " + output);
     }
+    return output;
   }
 
   /** Returns the seconds until {@code condition} held. */

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.vikela.cli.run.PortAllocator;
+import org.vikela.core.testing.PortAllocator;
 import org.vikela.runtime.driver.DaemonThreads;
 
 /**
@@ -65,6 +65,14 @@ final class LinkRelay implements Closeable {
     threads.submit(() -> acceptConnections(listenerForFirst, second.getPeerPort()));
     threads.submit(() -> acceptConnections(listenerForSecond, first.getPeerPort()));
     first.addAddress(optionName, portForFirst);
+  }
+
+  /** Creates a TCP proxy from {@code address} to {@code server}, which starts out of range. */
+  LinkRelay(InetSocketAddress address, NodeProcess server, long bytesPerSecond) throws IOException {
+    nanosPerByte = 1e9 / bytesPerSecond;
+    ServerSocket listener = addSocket(new ServerSocket(address.getPort(), 0, address.getAddress()));
+    listenerForSecond = addSocket(new ServerSocket());
+    threads.submit(() -> acceptConnections(listener, server.getPeerPort()));
   }
 
   /**

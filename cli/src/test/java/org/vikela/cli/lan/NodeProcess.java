@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import org.vikela.cli.run.PortAllocator;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.PortAllocator;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.DataDirectory;
@@ -26,6 +26,7 @@ final class NodeProcess implements Closeable {
   private final List<String> peerOptions = new ArrayList<>();
   private final Path log;
   private volatile DeviceClient client;
+  private String javaOptions = "";
   private Process process;
 
   NodeProcess(Fleet fleet, String deviceId) throws IOException {
@@ -43,7 +44,21 @@ final class NodeProcess implements Closeable {
   }
 
   void addAddress(String optionName, int port) {
-    peerOptions.add(optionName + "=127.0.0.1:" + port);
+    addOption(optionName + "=127.0.0.1:" + port);
+  }
+
+  void addOption(String option) {
+    peerOptions.add(option);
+  }
+
+  /** Makes the process resolve names from {@code lines} alone, which are as in /etc/hosts. */
+  void setHosts(String lines) throws IOException {
+    Path file = Files.writeString(fleet.getDirectory().resolve(deviceId + ".hosts"), lines);
+    javaOptions = " -Djdk.net.hosts.file=" + file;
+  }
+
+  DataDirectory getDataDirectory() {
+    return new DataDirectory(fleet.getDirectory().resolve("program/devices/" + deviceId));
   }
 
   void startProcess() throws IOException {
@@ -51,7 +66,7 @@ final class NodeProcess implements Closeable {
         "node -d program/devices/%s --bind 127.0.0.1 --port %d --api-port 0 --counter-directory counters --key-directory keys %s %s"
             .formatted(deviceId, peerPort, String.join(" ", peerOptions), Fleet.NODE_OPTIONS);
     ProcessBuilder builder = fleet.createCommand(arguments).redirectOutput(log.toFile());
-    builder.environment().merge("JAVA_OPTS", " -Xmx64m", String::concat);
+    builder.environment().merge("JAVA_OPTS", " -Xmx64m" + javaOptions, String::concat);
     process = builder.start();
   }
 
@@ -60,8 +75,7 @@ final class NodeProcess implements Closeable {
         .atMost(5, TimeUnit.MINUTES)
         .failFast(deviceId + " exited; see " + log, () -> !process.isAlive())
         .until(() -> readLog().contains("App:"));
-    DataDirectory data =
-        new DataDirectory(fleet.getDirectory().resolve("program/devices/" + deviceId));
+    DataDirectory data = getDataDirectory();
     client = new DeviceClient(data.readUrl().orElseThrow(), data.readToken());
   }
 
@@ -79,9 +93,12 @@ final class NodeProcess implements Closeable {
 
   /** Returns the note's API path. */
   String sendNote(NodeProcess destination, int sizeBytes, Priority priority) throws IOException {
+    return sendNote(destination.deviceId, sizeBytes, priority);
+  }
+
+  String sendNote(String destinationId, int sizeBytes, Priority priority) throws IOException {
     JsonNode saved =
-        client.sendMessage(
-            NoteRequest.of(destination.deviceId, createRandomBytes(sizeBytes), priority));
+        client.sendMessage(NoteRequest.of(destinationId, createRandomBytes(sizeBytes), priority));
     return "/v1/messages/" + saved.path("message_id").asText();
   }
 
@@ -98,6 +115,15 @@ final class NodeProcess implements Closeable {
 
   long getInboxCount() throws IOException {
     return client.getJson("/v1/inbox?limit=1").path("last_index").asLong();
+  }
+
+  /** Returns the API path that each shown note has at its sender, in the inbox's order. */
+  List<String> listInboxPaths() throws IOException {
+    return getJson("/v1/inbox")
+        .path("entries")
+        .valueStream()
+        .map(entry -> "/v1/messages/" + entry.path("message_id").asText())
+        .toList();
   }
 
   long getStoredBytes() throws IOException {

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.analysis.output.Json;
 import org.vikela.cli.VikelaCommand;
 import org.vikela.node.testing.PageBrowser;
+import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Scenario;
 import org.vikela.scenario.io.ScenarioReader;
 
 class PlanCommandTest {
@@ -66,6 +68,72 @@ class PlanCommandTest {
     }
     assertThat(ScenarioReader.open(directory.resolve("output/scenarios/full")).load().notes())
         .isNotEmpty();
+    assertThat(plan.at("/rollouts/hub_relays_visits/simulations/0/on_time_share").asDouble())
+        .isGreaterThan(plan.at("/present/simulations/0/on_time_share").asDouble() + 0.3);
+    Scenario connected =
+        ScenarioReader.open(directory.resolve("output/scenarios/hub_relays_visits")).load();
+    assertThat(connected.coverage()).isNotEmpty();
+    assertThat(connected.devices())
+        .filteredOn(DeviceSpec::mains)
+        .extracting(DeviceSpec::role)
+        .containsExactly("facility", "relay", "hub");
+  }
+
+  @Test
+  void gatewaysAreProposedWithinTheEnteredRangeAtTheEnteredCosts() throws IOException {
+    Files.writeString(
+        directory.resolve("assumptions.csv"),
+        "assumption,value\ngateway_monthly_cost,10\nrelay_monthly_cost,7\nwarmup_week_count,0\n");
+    assertThat(runPlan(directory, "--kinds=gateway")).isEqualTo(2);
+    assertThat(errors.toString()).contains("--set gateway_range_km");
+
+    assertThat(
+            runPlan(directory, "--kinds=gateway", "--set=gateway_range_km=25", "--simulations=1"))
+        .as("%s", errors)
+        .isZero();
+
+    JsonNode plan = Json.readFile(directory.resolve("output/plan.json"));
+    assertThat(plan.at("/best/changes").findValuesAsText("description"))
+        .containsExactly("Link Town and <b>Near</b> by radio gateways");
+    assertThat(plan.at("/best/added_monthly_cost").asDouble()).isEqualTo(2 * 10 + 7);
+    assertThat(plan.at("/rollouts/gateways/gain")).isEqualTo(plan.at("/best/gain"));
+    assertThat(plan.at("/best/simulations/0/on_time_share").asDouble())
+        .isGreaterThan(plan.at("/present/simulations/0/on_time_share").asDouble() + 0.1);
+
+    Files.writeString(directory.resolve("relays.csv"), "village,gateway\n<b>Near</b>,Town\n");
+    assertThat(
+            runPlan(directory, "--kinds=gateway", "--set=gateway_range_km=25", "--simulations=0"))
+        .isZero();
+    JsonNode next = Json.readFile(directory.resolve("output/plan.json"));
+    assertThat(next.at("/present/on_time_share")).isEqualTo(plan.at("/best/on_time_share"));
+    assertThat(next.at("/best/changes")).isEmpty();
+  }
+
+  @Test
+  void rolloutsHaveTheEnteredCostsAndOmitWhatTheProgrammeHas() throws IOException {
+    Files.writeString(
+        directory.resolve("assumptions.csv"),
+        "assumption,value\nhub_monthly_cost,100\ndata_monthly_cost,2\n");
+    assertThat(runPlan(directory, "--simulations=0")).isZero();
+    JsonNode before = Json.readFile(directory.resolve("output/plan.json"));
+    assertThat(
+            runPlan(
+                directory, "--simulations=0", "--set=hub_count=1", "--set=relay_monthly_cost=7"))
+        .isZero();
+    JsonNode after = Json.readFile(directory.resolve("output/plan.json"));
+
+    // Ten workers, a courier and the clinic need data.
+    assertThat(before.at("/rollouts/hub/added_monthly_cost").asDouble()).isEqualTo(124);
+    assertThat(before.at("/rollouts/relays/added_monthly_cost").isNull()).isTrue();
+    assertThat(before.at("/rollouts/hub_visits/gain").asDouble())
+        .isGreaterThan(before.at("/rollouts/hub/gain").asDouble());
+    assertThat(after.at("/present/on_time_share"))
+        .isEqualTo(before.at("/rollouts/hub/on_time_share"));
+    assertThat(after.at("/rollouts/relays/added_monthly_cost").asDouble()).isEqualTo(7);
+    assertThat(after.get("rollouts").fieldNames())
+        .toIterable()
+        .containsExactly("relays", "visits", "relays_visits");
+    assertThat(directory.resolve("output/scenarios/hub_relays_visits")).doesNotExist();
   }
 
   @ParameterizedTest
@@ -97,6 +165,7 @@ class PlanCommandTest {
       browser.waitForCount("#villages tbody tr", 41);
       browser.waitForCount("#map .map text", 2 * 41);
       browser.waitForCount("#changes ol:first-of-type > li", 5);
+      browser.waitForText("#signal-and-relays", "A hub", "A relay in each village", "Not entered");
       browser.waitForText("#timetables", "New courier, from", " a week; today");
       for (int width : List.of(1100, 390)) {
         browser.setScreenSize(width, 800);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.awaitility.core.ConditionFactory;
+import org.vikela.core.testing.PortAllocator;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.testing.ProcessFreezer;
 import org.vikela.replay.cluster.launcher.ClusterFile;

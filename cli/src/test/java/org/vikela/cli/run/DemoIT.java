@@ -63,4 +63,27 @@ class DemoIT {
       assertThat(outputDirectory).doesNotExist();
     }
   }
+
+  /**
+   * The demo sends its referral by HTTP, which must succeed between virtual seconds 120 and 450,
+   * before the second courier leaves the sender. At speed 15 that interval lasts 22 wall seconds.
+   */
+  @Test
+  void referralCrossesTheHubAndItsReceiptReturnsByAnotherPhone() throws IOException {
+    try (ClusterProcess demo = new ClusterProcess(directory, "demo --signal --speed 15 --once")) {
+      demo.awaitExit(0);
+
+      String carrier = demo.findInLog("hub took a copy from (courier-.)");
+      String otherCarrier = carrier.equals("courier-1") ? "courier-2" : "courier-1";
+      assertThat(demo.readLog())
+          .containsSubsequence(
+              carrier + " took a copy from worker",
+              "hub took a copy",
+              "clinic shows it",
+              "hub got the receipt from clinic",
+              otherCarrier + " got the receipt from hub",
+              "got the receipt from " + otherCarrier,
+              "worker-1 sees the state: delivered");
+    }
+  }
 }

@@ -18,6 +18,15 @@ class LiveViewIT {
   private static final String SENDER = "[aria-label=worker-1].sender";
   private static final String DESTINATION = "[aria-label=clinic].destination";
 
+  /** A replay shows each status for about 2 s, which a poll on a busy machine can miss. */
+  private static final String RECORD_STATUSES =
+      """
+      const element = document.getElementById('status');
+      window.statuses = [];
+      new MutationObserver(() => statuses.push(element.checkVisibility() && element.innerText))
+        .observe(element, {childList: true});
+      """;
+
   @TempDir static Path directory;
   private static ClusterProcess demo;
 
@@ -64,10 +73,11 @@ class LiveViewIT {
     browser.clickElement("#go-live");
     browser.waitForText("#status", "Delivered");
 
+    browser.getDriver().executeScript(RECORD_STATUSES);
     browser.clickElement("#replay");
 
-    browser.waitForText("#status", "on its way to clinic");
-    browser.waitForText("#status", "The receipt is on its way back");
+    browser.waitForCondition(
+        "#status", "/on its way to clinic.*The receipt is on its way back/.test(statuses.join())");
     browser.waitForCount("#go-live[aria-pressed=true]", 1);
     browser.waitForCount("#devices .delivered", 2);
   }

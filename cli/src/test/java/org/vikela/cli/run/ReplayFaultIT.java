@@ -19,6 +19,7 @@ import org.vikela.runtime.http.Json;
 import org.vikela.scenario.Micros;
 
 /** A paced cluster, seen through its HTTP API, while its processes and disks fail. */
+@Paced
 class ReplayFaultIT {
   private static final int LONG_DURATION_SECONDS = 100_000;
   private static final Duration PAUSE_BEYOND_TIMEOUT = Duration.ofSeconds(4);

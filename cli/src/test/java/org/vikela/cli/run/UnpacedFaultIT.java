@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.vikela.replay.cluster.launcher.ClusterFile;
 
 /** At {@code --speed max}, a failed process costs little virtual time, and the run still ends. */
+@Paced
 class UnpacedFaultIT {
   private static final int NOTE_INTERVAL_SECONDS = 300;
   private static final int NOTES_PER_SENDER = 200;

@@ -14,6 +14,7 @@ import org.vikela.node.testing.PageBrowser;
 import org.vikela.scenario.Micros;
 
 /** The report of a replay in which a process really loses a saved note. */
+@Paced
 class ViolationReportIT {
   @RegisterExtension final PageBrowser browser = new PageBrowser();
 

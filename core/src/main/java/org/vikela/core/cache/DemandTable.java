@@ -89,6 +89,15 @@ public final class DemandTable {
     }
   }
 
+  /** Forgets the demands that only the peer has stated, except those in {@code statedSlots}. */
+  public void removeUnstated(int peerIndex, BitSet statedSlots) {
+    for (int slot = 0; slot < openDemands.length; slot++) {
+      if (sources[slot] == peerIndex && !statedSlots.get(slot)) {
+        openDemands[slot] = null;
+      }
+    }
+  }
+
   /**
    * Returns requests of other members of the village, for titles not in {@code excludedSlots}: the
    * freshest, most urgent and rarest.

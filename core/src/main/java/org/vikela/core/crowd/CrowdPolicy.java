@@ -68,11 +68,11 @@ public final class CrowdPolicy implements SessionPolicy {
   private static final double SESSIONS_PER_COALESCING_SECOND = 2;
 
   /**
-   * The coalescing interval. Twice the default halves a replayed market's round trips, but slows
-   * urgent notes; see journal/event-coalescing.md.
+   * The coalescing interval. Each doubling halves a replayed market's round trips, but slows urgent
+   * notes; see journal/event-coalescing.md and journal/market-on-one-core.md.
    */
   private static final Parameter COALESCING_SECONDS =
-      new Parameter("crowd.coalescing_s", 0.5, 0, 1);
+      new Parameter("crowd.coalescing_s", 0.5, 0, 2);
 
   public static final List<Parameter> PARAMETERS = List.of(COALESCING_SECONDS);
 

@@ -12,6 +12,12 @@ import org.vikela.core.session.SessionPolicy;
 
 /** What the neighbors' adverts say about the load and the demand, from one pass over them. */
 final class CrowdSurvey {
+  /**
+   * The mean number of large transfers that start on an idle channel in one scan window. With one,
+   * over a third of the windows would start none.
+   */
+  private static final double IDLE_CHANNEL_STARTS = 2;
+
   /** The neighbors that request one title, and those that wait to send it. */
   private static final class Demand {
     int requesterCount;
@@ -148,7 +154,9 @@ final class CrowdSurvey {
   double computeStartProbability(double share, long byteCount, long targetBytes) {
     double deficitBytes = 0;
     for (int channel = 0; channel < backlogBytes.length; channel++) {
-      deficitBytes += Math.max(0, (double) targetBytes - getLoadBytes(channel));
+      double loadBytes = getLoadBytes(channel);
+      deficitBytes +=
+          loadBytes == 0 ? IDLE_CHANNEL_STARTS * targetBytes : Math.max(0, targetBytes - loadBytes);
     }
     // A larger file fills one channel, as a file of the target's size does.
     return share * deficitBytes / (double) Math.min(byteCount, targetBytes);

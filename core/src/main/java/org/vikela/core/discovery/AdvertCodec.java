@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.platform.Entropy;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -16,6 +17,9 @@ import org.vikela.core.wire.ByteWriter;
  * <pre>
  * format (1) | AES block: index (3), hints (7), random (6) | programme tag (2) | generation tag (5)
  * </pre>
+ *
+ * <p>A handset that knows it is retired or replaced sets the highest bit of its index, and has its
+ * generation as its hints. Only a device that knows of its revocation then dials it, to lock it.
  */
 public final class AdvertCodec {
   static final int ADVERT_BYTES = 24;
@@ -26,6 +30,7 @@ public final class AdvertCodec {
 
   private static final byte[] FORMAT = {1};
   private static final int INDEX_BYTES = 3;
+  private static final int WITHDRAWN_FLAG = 1 << 23;
   private static final int RANDOM_BYTES = GroupCipher.BLOCK_BYTES - INDEX_BYTES - HINT_BYTES;
   private static final GroupCipher.TagSizes TAG_SIZES = new GroupCipher.TagSizes(2, 5);
 
@@ -51,10 +56,12 @@ public final class AdvertCodec {
   /** Returns this device's advert with the low 56 bits of {@code hints}; each result differs. */
   public byte[] sealAdvert(long hints) {
     GroupCipher cipher = membership.getGroupCipher();
+    Member self = membership.getSelf();
+    boolean withdrawn = membership.isWithdrawn();
     byte[] block =
         new ByteWriter(GroupCipher.BLOCK_BYTES)
-            .writeFixed(membership.getSelf().index(), INDEX_BYTES)
-            .writeFixed(hints, HINT_BYTES)
+            .writeFixed(self.index() | (withdrawn ? WITHDRAWN_FLAG : 0), INDEX_BYTES)
+            .writeFixed(withdrawn ? self.generation() : hints, HINT_BYTES)
             .writeRaw(entropy.nextBytes(RANDOM_BYTES))
             .toByteArray();
     return new ByteWriter(ADVERT_BYTES)
@@ -63,7 +70,10 @@ public final class AdvertCodec {
         .toByteArray();
   }
 
-  /** Returns the content of {@code payload}, or null unless it is an advert of this programme. */
+  /**
+   * Returns the content of {@code payload}, or null unless it is an advert of this programme that
+   * may need a link.
+   */
   @Nullable Content openAdvert(byte[] payload) {
     if (payload.length != ADVERT_BYTES || payload[0] != FORMAT[0]) {
       return null;
@@ -79,6 +89,13 @@ public final class AdvertCodec {
     ByteReader block = cipher.decryptBlock(generation, sealed);
     int index = (int) block.readFixed(INDEX_BYTES);
     long hints = block.readFixed(HINT_BYTES);
+    if ((index & WITHDRAWN_FLAG) != 0) {
+      int ownerIndex = index - WITHDRAWN_FLAG;
+      return membership.getRoster().getStanding(ownerIndex, hints) == Standing.REVOKED
+              || membership.getRoster().hasMove(ownerIndex)
+          ? new Content(ownerIndex, 0, null, true)
+          : null;
+    }
     Member member = membership.findMember(index);
     return member == null || !member.isActiveDevice() || index == membership.getSelf().index()
         ? new Content(index, hints, null, true)

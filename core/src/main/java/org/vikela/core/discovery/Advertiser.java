@@ -24,6 +24,12 @@ public final class Advertiser {
     this.kernel = kernel;
     this.codec = codec;
     membership.addGroupKeyListener(this::requestReseal);
+    membership.addStandingListener(
+        index -> {
+          if (index == membership.getSelf().index()) {
+            requestReseal();
+          }
+        });
   }
 
   /** Sets the 48 bits that neighbors read with {@link Neighbor#getCrowdHints}. */

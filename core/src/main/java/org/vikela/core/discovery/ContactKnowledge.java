@@ -118,14 +118,9 @@ final class ContactKnowledge {
     if (villageSize > 0) {
       return;
     }
-    villageSize = 1;
-    outsiderCount = 0;
-    for (Member member : membership.listMembers()) {
-      if (member.isActiveDevice() && member.index() != membership.getSelf().index()) {
-        villageSize += membership.isOfOwnVillage(member) ? 1 : 0;
-        outsiderCount += membership.isOfOwnVillage(member) ? 0 : 1;
-      }
-    }
+    int residentCount = membership.getRoster().getVillageSize(membership.getSelf().villageIndex());
+    villageSize = Math.max(1, residentCount);
+    outsiderCount = membership.getRoster().getActiveDeviceCount() - residentCount;
   }
 
   private void writeRow() {

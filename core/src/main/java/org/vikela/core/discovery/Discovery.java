@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
@@ -124,6 +125,11 @@ public final class Discovery {
     governor.recordLink(durationMicros);
   }
 
+  /** Adds a use of the modem that cost {@code joules} to the energy forecast. */
+  public void recordUplink(double joules) {
+    governor.recordSession(joules);
+  }
+
   /** Notes that the app has sent an urgent note, whose writer may now go looking for help. */
   public void recordUrgentNote() {
     strandedUntilMicros = kernel.getClock().getMonotonicMicros() + STRANDED_MICROS;
@@ -174,16 +180,25 @@ public final class Discovery {
     }
     // Other features may raise the mode only with energy that the floor does not need.
     boolean hasSpareEnergy = hasSpareEnergy(EnergyUse.ROUTINE_NOTES);
-    boolean raisable = hasSpareEnergy && !membership.isWithdrawn();
-    advertiser.setInterval(membership.isWithdrawn() ? AdvertInterval.OFF : mode.advert(), raisable);
+    boolean withdrawn = membership.isWithdrawn();
+    boolean raisable = hasSpareEnergy && !withdrawn;
+    advertiser.setInterval(withdrawn ? getWithdrawnInterval() : mode.advert(), raisable);
     advertiser.flush();
     kernel.getTimers().setAgeGranularity(hasSpareEnergy ? 1 : LOW_ENERGY_TIMER_MICROS);
     scanner.setMode(mode, raisable);
-    if (membership.isWithdrawn()) {
+    if (withdrawn) {
       scanner.stopScan();
     } else {
       scanner.flush();
     }
+  }
+
+  /** A retired or replaced handset must still hear of a revocation, which locks its notes. */
+  private AdvertInterval getWithdrawnInterval() {
+    Member self = membership.getSelf();
+    return membership.getStanding(self.index(), self.getFirstIncarnation()) == Standing.REVOKED
+        ? AdvertInterval.OFF
+        : AdvertInterval.MILLIS_1000;
   }
 
   private void updatePlan() {

@@ -107,8 +107,13 @@ final class EnergyGovernor {
 
   /** Adds a link that spent {@code durationMicros} on the base bearer to the forecast. */
   void recordLink(long durationMicros) {
+    recordSession(radio.link().dial().joules() + getLinkWatts() * durationMicros / Micros.SECOND);
+  }
+
+  /** Adds a session that cost {@code joules} to the forecast. */
+  void recordSession(double joules) {
     decaySessions();
-    sessionJoules += radio.link().dial().joules() + getLinkWatts() * durationMicros / Micros.SECOND;
+    sessionJoules += joules;
   }
 
   /** Returns the power of a busy link on the base bearer. */
@@ -128,7 +133,7 @@ final class EnergyGovernor {
     double protectedWatts = limitToProtected(forecastWatts);
     double reserveJoules =
         switch (use) {
-          case URGENT_NOTES -> computeListeningJoules(minimumWatts);
+          case URGENT_NOTES, DELIVERIES -> computeListeningJoules(minimumWatts);
           case ROUTINE_NOTES ->
               computeListeningJoules(Math.min(floorWatts, protectedWatts))
                   + getSessionForecastJoules() / 2

@@ -29,6 +29,7 @@ import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.file.storage.Copy;
+import org.vikela.core.file.transfer.AlertRelay;
 import org.vikela.core.file.transfer.FileProtocol;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
@@ -72,6 +73,12 @@ public final class FileLibrary {
             kernel.getSettings().fileScale(),
             discovery::getSpareJoules);
     sessions.register(Channel.FILE, protocol);
+    sessions.register(
+        Channel.ALERT,
+        session ->
+            new AlertRelay(
+                session, files.getCatalog(), kernel.getClock(), protocol::announceChange));
+    files.getCatalog().getAlerts().setChangeListener(sessions.getNarrowband()::pollAll);
     files.getAlerts().setArrivalListener(discovery::recordAlert);
     alerts = new Alerts(files.getEditor(), files.getAlerts(), protocol, kernel.getClock());
     seenTitles = new SeenTitles(kernel.getTransaction());

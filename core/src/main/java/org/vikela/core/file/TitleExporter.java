@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.LogId;
@@ -81,13 +82,18 @@ public final class TitleExporter {
   /** Encodes the roster entries that verify a page of {@code log}, and then {@code cutProof}. */
   private byte[] encodeEntries(LogId log, List<RosterEntry> cutProof) {
     ByteWriter entries = new ByteWriter();
-    Stream.of(
-            membership.getSelf(),
-            membership.findMember(log.publisherIndex()),
-            membership.findPublisherEntry(log.publisherIndex(), log.incarnation()))
-        .filter(Objects::nonNull)
-        .distinct()
-        .map(membership.getRoster()::getSignedEntry)
+    List<RosterEntry> signers =
+        Stream.of(
+                membership.getSelf(),
+                membership.findMember(log.publisherIndex()),
+                membership.findPublisherEntry(log.publisherIndex(), log.incarnation()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(membership.getRoster()::getSignedEntry)
+            .collect(Collectors.toList());
+    membership
+        .getRoster()
+        .addProofs(signers)
         .forEach(entry -> entries.writeBytes(entry.getEncoded()));
     cutProof.forEach(entry -> entries.writeBytes(entry.getEncoded()));
     return entries.toByteArray();

@@ -1,6 +1,8 @@
 package org.vikela.core.file;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.vikela.core.file.catalog.Title;
@@ -60,7 +62,7 @@ public final class TitleImporter {
       throw new MalformedDataException("a catalog page does not have its exporter's signature");
     }
     Set<Long> knownAlertIds = new HashSet<>(files.getCatalog().getAlerts().getIds());
-    files.getCatalog().getLogs().importPage(new ByteReader(page), exporter);
+    files.getCatalog().getLogs().importFilePage(new ByteReader(page), exporter);
     files
         .getAlerts()
         .silenceStaleAlerts(
@@ -168,9 +170,11 @@ public final class TitleImporter {
                 .applyKeyStream(
                     fields.getBytes(TitleExporter.NONCE_TAG),
                     fields.getBytes(TitleExporter.ENTRIES_TAG)));
+    List<RosterEntry> decoded = new ArrayList<>();
     while (entries.hasRemaining()) {
-      membership.acceptEntry(RosterEntry.decode(entries.readBytes()));
+      decoded.add(RosterEntry.decode(entries.readBytes()));
     }
+    membership.acceptEntries(decoded);
   }
 
   private Member getExporter(FieldReader fields) {

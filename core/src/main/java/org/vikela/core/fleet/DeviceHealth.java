@@ -1,5 +1,8 @@
 package org.vikela.core.fleet;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
@@ -19,6 +22,7 @@ import org.vikela.core.wire.FieldWriter;
  * @param relayedCount the copies that it holds for other senders
  * @param release the version of the software
  * @param outageMicros the duration of its recent {@link Heartbeat.Outage}, or 0 if there was none
+ * @param gateways one for each of its narrowband modems
  */
 public record DeviceHealth(
     @Nullable Integer batteryPercent,
@@ -26,11 +30,32 @@ public record DeviceHealth(
     int relayedCount,
     String release,
     int rosterVersion,
-    long outageMicros) {
+    long outageMicros,
+    List<GatewayHealth> gateways) {
   static final int FULL_PERCENT = 100;
 
   private static final int FAILED_URGENT_TAG = 1;
   private static final int OUTAGE_TAG = 2;
+  private static final int GATEWAY_TAG = 7;
+  private static final int UNSEEN_TAG = 9;
+
+  /** Describes a device that has no narrowband modem. */
+  public DeviceHealth(
+      @Nullable Integer batteryPercent,
+      OutboxSummary outbox,
+      int relayedCount,
+      String release,
+      int rosterVersion,
+      long outageMicros) {
+    this(
+        batteryPercent,
+        outbox,
+        relayedCount,
+        release,
+        rosterVersion,
+        outageMicros,
+        Collections.emptyList());
+  }
 
   static DeviceHealth decode(byte[] content) {
     ByteReader reader = new ByteReader(content);
@@ -52,13 +77,17 @@ public record DeviceHealth(
             fields.hasField(FAILED_URGENT_TAG)
                 ? fields.getBounded(FAILED_URGENT_TAG, Integer.MAX_VALUE)
                 : 0,
-            delayCode == 0 ? null : (delayCode - 1) * Micros.MINUTE),
+            delayCode == 0 ? null : (delayCode - 1) * Micros.MINUTE,
+            fields.hasField(UNSEEN_TAG) ? fields.getBounded(UNSEEN_TAG, Integer.MAX_VALUE) : 0),
         relayedCount,
         release,
         rosterVersion,
         fields.hasField(OUTAGE_TAG)
             ? fields.getBounded(OUTAGE_TAG, Integer.MAX_VALUE) * Micros.MINUTE
-            : 0);
+            : 0,
+        fields.listBytes(GATEWAY_TAG).stream()
+            .map(GatewayHealth::decode)
+            .collect(Collectors.toList()));
   }
 
   byte[] encode() {
@@ -73,9 +102,12 @@ public record DeviceHealth(
             .writeVarint(relayedCount)
             .writeString(release)
             .writeVarint(rosterVersion);
-    return new FieldWriter(writer)
-        .writeNonZero(FAILED_URGENT_TAG, outbox.failedUrgentCount())
-        .writeNonZero(OUTAGE_TAG, outageMicros / Micros.MINUTE)
-        .toByteArray();
+    FieldWriter fields =
+        new FieldWriter(writer)
+            .writeNonZero(FAILED_URGENT_TAG, outbox.failedUrgentCount())
+            .writeNonZero(UNSEEN_TAG, outbox.unseenCount())
+            .writeNonZero(OUTAGE_TAG, outageMicros / Micros.MINUTE);
+    gateways.forEach(gateway -> fields.writeBytes(GATEWAY_TAG, gateway.encode()));
+    return fields.toByteArray();
   }
 }

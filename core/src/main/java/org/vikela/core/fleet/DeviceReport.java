@@ -27,12 +27,15 @@ public record DeviceReport(Member member, @Nullable Observation latest, Holdings
           reported.urgentCount(),
           reported.pendingCount() == 0 ? 0 : reported.oldestMicros() + age.estimateMicros(),
           reported.failedUrgentCount(),
-          reported.receiptDelayMicros());
+          reported.receiptDelayMicros(),
+          reported.unseenCount());
     }
   }
 
-  boolean hasFailedUrgentNote() {
-    return latest != null && latest.health().outbox().failedUrgentCount() > 0;
+  boolean hasUrgentProblem() {
+    return latest != null
+        && latest.health().outbox().failedUrgentCount() + latest.health().outbox().unseenCount()
+            > 0;
   }
 
   /** Returns a lower bound on the time since the last report, or {@link Long#MAX_VALUE}. */

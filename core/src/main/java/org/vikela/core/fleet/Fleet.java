@@ -4,16 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Scanner;
+import java.util.stream.Collectors;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.file.FileLibrary;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
 import org.vikela.core.kernel.RequestRejectedException;
-import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.Messages;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
@@ -28,13 +27,13 @@ public final class Fleet {
 
   private static final String RELEASE = readRelease();
   private static final int HOLDINGS_REPEAT_INTERVAL_COUNT = 8;
-  private static final long HOLDINGS_CHECK_DELAY_MICROS = 2 * Micros.SECOND;
 
   private final Kernel kernel;
   private final Membership membership;
   private final Messages messages;
   private final FileLibrary files;
   private final ReportLog log;
+  private final ReferralLog referrals;
   private final ReportRelay relay;
   private long outageMicros;
 
@@ -49,7 +48,9 @@ public final class Fleet {
     this.membership = membership;
     this.messages = messages;
     this.files = files;
+    referrals = new ReferralLog(kernel, membership, messages);
     log = new ReportLog(kernel, membership);
+    log.setReportListener(referrals::addReport);
     int selfIndex = membership.getSelf().index();
     ReportSource health =
         new ReportSource(
@@ -63,12 +64,20 @@ public final class Fleet {
             Report.toSubject(selfIndex, Report.HOLDINGS_KIND),
             HOLDINGS_REPEAT_INTERVAL_COUNT,
             () -> listHoldings().encode());
+    ReportSource tally =
+        new ReportSource(
+            kernel,
+            Report.toSubject(selfIndex, Report.REFERRALS_KIND),
+            HOLDINGS_REPEAT_INTERVAL_COUNT,
+            referrals::encodeOwnTally);
     relay =
-        new ReportRelay(kernel, membership, sessions, discovery, log, List.of(health, holdings));
+        new ReportRelay(
+            kernel, membership, sessions, discovery, log, List.of(health, holdings, tally));
     if (kernel.getPolicies().isEnabled(COPY_LIMIT)) {
       sessions.register(
           Channel.FLEET, session -> new FleetConversation(session, kernel.getClock(), relay));
-      dialWhenOutdated(holdings);
+      new ChangeWatcher(kernel, relay, holdings, () -> 0).start();
+      new ChangeWatcher(kernel, relay, tally, referrals::getReuseMicros).start();
     }
   }
 
@@ -87,18 +96,13 @@ public final class Fleet {
    *
    * @throws RequestRejectedException unless this device is headquarters
    */
-  public List<DeviceReport> listReports(int firstIndex, int limit) {
-    if (!relay.isHeadquarters(membership.getSelf())) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.CONFLICT,
-          "fleet reports go to device '"
-              + getHeadquarters().enrolment().deviceId()
-              + "'; query that device, or select another with 'vikela program headquarters'");
-    }
+  public List<DeviceReport> listReports(int offset, int limit) {
+    requireHeadquarters();
     List<DeviceReport> reports = new ArrayList<>();
-    for (int index = firstIndex; index < firstIndex + limit; index++) {
-      Member member = membership.findMember(index);
-      if (member != null && member.isActiveDevice()) {
+    List<Member> members = membership.listMembers();
+    for (int rank = offset; rank < Math.min(members.size(), offset + limit); rank++) {
+      Member member = members.get(rank);
+      if (member.isActiveDevice()) {
         reports.add(
             relay.isHeadquarters(member)
                 ? new DeviceReport(
@@ -111,23 +115,26 @@ public final class Fleet {
     return reports;
   }
 
-  /** Opening an alert starts no session, so the change would wait for the next one. */
-  private void dialWhenOutdated(ReportSource source) {
-    Timers.Timer timer =
-        kernel
-            .getTimers()
-            .createTimer(
-                () -> {
-                  if (source.isOutdated()) {
-                    relay.dialNextHop();
-                  }
-                });
-    kernel.addCommitListener(
-        () -> {
-          if (!timer.isScheduled() && relay.canDialNextHop()) {
-            timer.scheduleAfter(HOLDINGS_CHECK_DELAY_MICROS);
-          }
-        });
+  /** As {@link #listReports}, for the referrals of active and withdrawn devices. */
+  public List<MonthlyFigure.Source> listReferrals(int offset, int limit) {
+    requireHeadquarters();
+    List<Member> members = membership.listMembers();
+    return members
+        .subList(Math.min(offset, members.size()), Math.min(members.size(), offset + limit))
+        .stream()
+        .filter(member -> !member.isFacility())
+        .map(member -> new MonthlyFigure.Source(member, referrals.findHistory(member)))
+        .collect(Collectors.toList());
+  }
+
+  private void requireHeadquarters() {
+    if (!relay.isHeadquarters(membership.getSelf())) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.CONFLICT,
+          "fleet reports go to device '"
+              + getHeadquarters().enrolment().deviceId()
+              + "'; query that device, or select another with 'vikela program headquarters'");
+    }
   }
 
   private DeviceHealth measureHealth() {
@@ -135,14 +142,17 @@ public final class Fleet {
         kernel.getClock().getReading().remainingJoules()
             / kernel.getSettings().radio().budget().joules();
     return new DeviceHealth(
-        ReportSource.isMainsPowered(kernel)
+        kernel.getSettings().isMainsPowered()
             ? null
             : (int) (DeviceHealth.FULL_PERCENT * Math.max(0, Math.min(1, charge))),
         messages.summarizeOutbox(),
         messages.getStatistics().relayedCount(),
         RELEASE,
         membership.getVersion(),
-        outageMicros);
+        outageMicros,
+        messages.listGatewayStatuses().stream()
+            .map(GatewayHealth::summarize)
+            .collect(Collectors.toList()));
   }
 
   private Holdings listHoldings() {

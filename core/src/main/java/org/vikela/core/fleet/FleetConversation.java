@@ -3,11 +3,14 @@ package org.vikela.core.fleet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Conversation;
 import org.vikela.core.session.Session;
@@ -24,6 +27,9 @@ final class FleetConversation implements Conversation {
 
   private static final int MAX_BATCH_BYTES = 8_192;
 
+  /** A metered session stays open, and counts as a new meeting this often. */
+  private static final long MEETING_INTERVAL_MICROS = Micros.HOUR;
+
   private final Session session;
   private final DeviceClock clock;
   private final ReportRelay relay;
@@ -37,12 +43,17 @@ final class FleetConversation implements Conversation {
   private int peerHours;
   private @Nullable Predicate<ReportBuffer.Entry> filter;
   private long scannedAdditionCount;
+  private int advertisedHours;
+  private long meetingMicros;
+  private long meetingCount;
 
   FleetConversation(Session session, DeviceClock clock, ReportRelay relay) {
     this.session = session;
     this.clock = clock;
     this.relay = relay;
     buffer = relay.getBuffer();
+    meetingMicros = clock.getMonotonicMicros();
+    meetingCount = relay.getMeetingCount();
     advertiseTarget();
   }
 
@@ -53,6 +64,7 @@ final class FleetConversation implements Conversation {
       int targetIndex = message.readBounded(Member.MAX_VERSION);
       peerHours = message.readBounded(Gradient.NO_ROUTE);
       peerTargetIndex = targetIndex;
+      filter = session.getPlan().isMetered() ? null : filter;
     } else if (code == REPORTS_CODE) {
       for (ByteReader entries = message.readSection(); entries.hasRemaining(); ) {
         relay.acceptEntry(
@@ -63,6 +75,9 @@ final class FleetConversation implements Conversation {
 
   @Override
   public boolean sendBulk() {
+    if (session.getPlan().isMetered() && !prepareMeteredMeeting()) {
+      return false;
+    }
     // The first acknowledgement comes with the peer's proof of outages, which the ages must
     // include.
     if (advertiseTarget() != peerTargetIndex
@@ -71,13 +86,38 @@ final class FleetConversation implements Conversation {
       return false;
     }
     if (filter == null) {
-      filter = relay.meetPeer(session.getPeer(), peerHours);
+      filter = relay.meetPeer(session.getPeer(), peerHours, session.getPlan().isMetered());
     } else if (scannedAdditionCount == buffer.getAdditionCount()) {
       return false;
     }
-    boolean full = sendBatch(filter);
+    boolean full = !filter.equals(ReportRelay.NO_ENTRY) && sendBatch(filter);
     scannedAdditionCount = full ? -1 : buffer.getAdditionCount();
     return full;
+  }
+
+  /** Starts another meeting if one is due, and returns whether the bytes of reports are allowed. */
+  private boolean prepareMeteredMeeting() {
+    batches.headMap(session.getAcknowledgedCount(), true).clear();
+    if (clock.getMonotonicMicros() - meetingMicros >= MEETING_INTERVAL_MICROS
+        || meetingCount != relay.getMeetingCount()) {
+      meetingMicros = clock.getMonotonicMicros();
+      meetingCount = relay.getMeetingCount();
+      filter = null;
+      if (advertisedHours != relay.getAdvertisedHours()) {
+        sendAdvert();
+      }
+    }
+    return session.getPlan().byteBudget().allowsUse(EnergyUse.CUSTODY);
+  }
+
+  private void sendAdvert() {
+    advertisedHours = relay.getAdvertisedHours();
+    session.send(
+        Channel.FLEET,
+        new ByteWriter()
+            .writeByte(ADVERT_CODE)
+            .writeVarint(Objects.requireNonNull(advertisedTarget).index())
+            .writeVarint(advertisedHours));
   }
 
   /** Takes back the tokens that the peer may not have read. A duplicate report is harmless. */
@@ -96,12 +136,7 @@ final class FleetConversation implements Conversation {
       advertisedTarget = target;
       filter = null;
       batches.clear();
-      session.send(
-          Channel.FLEET,
-          new ByteWriter()
-              .writeByte(ADVERT_CODE)
-              .writeVarint(target.index())
-              .writeVarint(relay.getAdvertisedHours()));
+      sendAdvert();
     }
     return target.index();
   }

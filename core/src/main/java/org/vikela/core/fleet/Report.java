@@ -26,6 +26,9 @@ record Report(int subject, int epoch, long sequence, byte[] content, byte[] enco
   /** The content is {@link Holdings}. */
   static final int HOLDINGS_KIND = 1;
 
+  /** The content is a {@code ReferralTally}. */
+  static final int REFERRALS_KIND = 2;
+
   private static final int KIND_BITS = 2;
   private static final int EPOCH_BYTES = 3;
   private static final int MAC_BYTES = 8;

@@ -68,6 +68,7 @@ final class ReportBuffer {
   private final Map<Integer, Entry> entriesBySubject = new TreeMap<>();
   private int heapBytes;
   private long additionCount;
+  private long nextExpiryScanMicros = Long.MIN_VALUE;
 
   ReportBuffer(Kernel kernel, int selfIndex) {
     this.kernel = kernel;
@@ -135,8 +136,12 @@ final class ReportBuffer {
     return heapBytes < MAX_HEAP_BYTES * 0.9 && kernel.hasSpareSpace();
   }
 
+  /** Does nothing within a minute of its last scan, since a hub calls it for every session. */
   void removeExpiredEntries() {
-    removeEntries(entry -> getAgeMicros(entry) > LIFETIME_MICROS);
+    if (clock.getMonotonicMicros() >= nextExpiryScanMicros) {
+      nextExpiryScanMicros = clock.getMonotonicMicros() + Micros.MINUTE;
+      removeEntries(entry -> getAgeMicros(entry) > LIFETIME_MICROS);
+    }
   }
 
   void clear() {

@@ -2,6 +2,7 @@ package org.vikela.core.fleet;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -36,6 +37,7 @@ final class ReportLog {
   private final Kernel kernel;
   private final Transaction transaction;
   private final Membership membership;
+  private BiConsumer<Report, Age> reportListener = (report, age) -> {};
 
   ReportLog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
@@ -45,6 +47,11 @@ final class ReportLog {
       // The stamps may lie in the age clock's future, where the reports would not age.
       deleteReports();
     }
+  }
+
+  /** Passes each report that {@link #addReport} stores to {@code listener}. */
+  void setReportListener(BiConsumer<Report, Age> listener) {
+    reportListener = listener;
   }
 
   void deleteReports() {
@@ -92,6 +99,7 @@ final class ReportLog {
             .writeVarint(EPOCH_TAG, report.epoch())
             .writeBytes(SEQUENCES_TAG, sequences.toByteArray());
     transaction.writeDeferred(TABLE, Report.encodeKey(report.subject()), fields.toByteArray());
+    reportListener.accept(report, age);
     return true;
   }
 

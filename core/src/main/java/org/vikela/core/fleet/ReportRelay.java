@@ -16,6 +16,7 @@ import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.session.Reopening;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.session.Uplink;
 
 /**
  * Decides which reports a peer gets, and takes those of peers. A closer peer gets half of each
@@ -25,6 +26,9 @@ import org.vikela.core.session.Sessions;
  * its next hop, so that reports cross a LAN or an uplink in seconds.
  */
 final class ReportRelay {
+  /** The filter of a peer that gets no report. */
+  static final Predicate<ReportBuffer.Entry> NO_ENTRY = entry -> false;
+
   private final Kernel kernel;
   private final Membership membership;
   private final Sessions sessions;
@@ -38,6 +42,7 @@ final class ReportRelay {
   private byte @Nullable [] macKey;
   private int nextHopIndex = ReportBuffer.NO_PEER;
   private int nextHopHours = Gradient.NO_ROUTE;
+  private long meetingCount;
 
   ReportRelay(
       Kernel kernel,
@@ -110,9 +115,10 @@ final class ReportRelay {
   }
 
   /**
-   * Learns from a peer's estimate, makes the reports that are due, and returns the peer's filter.
+   * Learns from a peer's estimate, makes the reports that are due, and returns the peer's filter. A
+   * {@code metered} peer gets reports only if it is closer.
    */
-  Predicate<ReportBuffer.Entry> meetPeer(Member peer, int peerHours) {
+  Predicate<ReportBuffer.Entry> meetPeer(Member peer, int peerHours, boolean metered) {
     int ownHours = estimateHours();
     boolean closer = peerHours < ownHours;
     gradient.recordMeeting(peerHours);
@@ -120,14 +126,17 @@ final class ReportRelay {
       nextHopIndex = peer.index();
       nextHopHours = peerHours;
     }
-    boolean mainsPowered = ReportSource.isMainsPowered(kernel);
+    boolean mainsPowered = kernel.getSettings().isMainsPowered();
     if (mainsPowered && closer && ownHours == Gradient.NO_ROUTE) {
       sessions.reopen(index -> index != peer.index(), Reopening.ROUTINE);
     }
-    if (isHeadquarters(peer)) {
+    if (closer && ownHours == Gradient.NO_ROUTE) {
+      repeatMeteredMeetings();
+    }
+    if (isHeadquarters(membership.getSelf()) || (metered && !closer)) {
+      return NO_ENTRY;
+    } else if (isHeadquarters(peer) && !metered) {
       sources.forEach(ReportSource::resetInterval);
-    } else if (isHeadquarters(membership.getSelf())) {
-      return entry -> false;
     }
     boolean takesOwn =
         closer
@@ -160,13 +169,33 @@ final class ReportRelay {
   }
 
   boolean canDialNextHop() {
-    return ReportSource.isMainsPowered(kernel) && isNeighbor(nextHopIndex);
+    return kernel.getSettings().isMainsPowered() && isNeighbor(nextHopIndex);
   }
 
   void dialNextHop() {
     if (canDialNextHop()) {
       sessions.reopen(nextHopIndex, Reopening.ROUTINE);
+      Uplink uplink = sessions.getUplinks().findUplink(nextHopIndex);
+      if (uplink != null) {
+        Objects.requireNonNull(uplink.getSession()).requestPoll();
+      }
     }
+  }
+
+  /** Returns a number that changes whenever the metered sessions should meet their peers again. */
+  long getMeetingCount() {
+    return meetingCount;
+  }
+
+  /** Makes a changed report of this device leave now. */
+  void sendOwnReports() {
+    meetingCount++;
+    dialNextHop();
+  }
+
+  private void repeatMeteredMeetings() {
+    meetingCount++;
+    sessions.getUplinks().pollAll();
   }
 
   /** Returns the subjects of the reports that were due. */
@@ -201,7 +230,8 @@ final class ReportRelay {
   }
 
   private boolean isNeighbor(int memberIndex) {
-    return sessions.getNeighborhood().findNeighbor(memberIndex) != null;
+    return sessions.getNeighborhood().findNeighbor(memberIndex) != null
+        || sessions.getUplinks().findUplink(memberIndex) != null;
   }
 
   private boolean canAffordRelaying() {

@@ -5,7 +5,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.platform.RadioProfile;
 
 /**
  * Makes this device's reports of one kind. They are made in a session that takes them, so they need
@@ -42,10 +41,6 @@ final class ReportSource {
     lastMicros = kernel.getClock().getAgeMicros();
   }
 
-  static boolean isMainsPowered(Kernel kernel) {
-    return kernel.getSettings().radio().budget().equals(RadioProfile.Budget.UNLIMITED);
-  }
-
   /** Makes the next report due at once. */
   void resetInterval() {
     last = null;
@@ -57,7 +52,7 @@ final class ReportSource {
 
   /** Returns a new report, or null if none is due. */
   @Nullable Report createDueReport(Supplier<byte[]> keySupplier) {
-    boolean mainsPowered = isMainsPowered(kernel);
+    boolean mainsPowered = kernel.getSettings().isMainsPowered();
     if (last != null && !mainsPowered && getElapsedMicros() < getIntervalMicros()) {
       return null;
     }

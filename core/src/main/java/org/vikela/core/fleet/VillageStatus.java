@@ -68,7 +68,7 @@ public final class VillageStatus {
         Objects.requireNonNullElse(findQuantile(DeviceReport.Observation::peakAgeMicros, 2), 0L);
     devices.sort(
         Comparator.comparing(this::getDeviceState)
-            .thenComparing(device -> !device.hasFailedUrgentNote())
+            .thenComparing(device -> !device.hasUrgentProblem())
             .thenComparingLong(device -> -device.getSilenceMicros()));
     devices.forEach(device -> deviceCounts.merge(getDeviceState(device), 1, Integer::sum));
   }
@@ -87,8 +87,7 @@ public final class VillageStatus {
         .sorted(
             Comparator.comparing(VillageStatus::getState)
                 .thenComparing(
-                    village ->
-                        village.devices.stream().noneMatch(DeviceReport::hasFailedUrgentNote))
+                    village -> village.devices.stream().noneMatch(DeviceReport::hasUrgentProblem))
                 .thenComparingDouble(
                     village ->
                         village.getState() == State.REPORTING ? -village.getMissingShare() : 0)
@@ -158,12 +157,14 @@ public final class VillageStatus {
     int pendingCount = 0;
     int urgentCount = 0;
     int failedUrgentCount = 0;
+    int unseenCount = 0;
     long oldestMicros = 0;
     for (DeviceReport.Observation observation : observations) {
       OutboxSummary outbox = observation.getOutbox();
       pendingCount += outbox.pendingCount();
       urgentCount += outbox.urgentCount();
       failedUrgentCount += outbox.failedUrgentCount();
+      unseenCount += outbox.unseenCount();
       oldestMicros = Math.max(oldestMicros, outbox.oldestMicros());
     }
     return new OutboxSummary(
@@ -171,7 +172,8 @@ public final class VillageStatus {
         urgentCount,
         oldestMicros,
         failedUrgentCount,
-        findQuantile(observation -> observation.health().outbox().receiptDelayMicros(), 2));
+        findQuantile(observation -> observation.health().outbox().receiptDelayMicros(), 2),
+        unseenCount);
   }
 
   private double getMissingShare() {

@@ -1,8 +1,11 @@
 package org.vikela.core.identity;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.vikela.core.identity.CatalogCut.State;
@@ -39,10 +42,12 @@ public final class CatalogCuts {
   /** Returns the latest entry of each handset that has lost the right to publish, by index. */
   public List<Member> listFormerPublishers() {
     List<Member> handsets = new ArrayList<>();
-    for (Member device : roster.getMembers()) {
-      if (roster.hasOneEntry(device)) {
+    MemberTable members = roster.getState().getMembers();
+    for (int rank = 0; rank < members.getMemberCount(); rank++) {
+      if (roster.getState().findSolePosition(members.getIndex(rank)) != LongIntMap.ABSENT) {
         continue;
       }
+      Member device = roster.getMembers().get(rank);
       for (int generation = 0; generation <= device.generation(); generation++) {
         Standing standing = roster.getStanding(device.index(), generation);
         if (getMissingState(device.index(), generation, standing) != State.NONE) {
@@ -55,16 +60,16 @@ public final class CatalogCuts {
 
   /** Returns the entries from which another device derives the same cut. */
   public List<RosterEntry> listProof(int index, long generation) {
-    List<RosterEntry> entries = roster.listEntriesOfAllBranches(index);
+    List<RosterEntry> entries = roster.listEntries(index);
     int grantVersion = getGrantVersion(index, generation);
     entries.removeIf(entry -> entry.getMember().version() <= grantVersion && !isRevocation(entry));
     entries.addAll(listParts(index, generation));
-    return entries;
+    return roster.addProofs(entries);
   }
 
   /** Returns the signer's date of a handset's revocation, or {@link Long#MAX_VALUE}. */
   public long getRevocationWallMillis(int index, int generation) {
-    return roster.listEntriesOfAllBranches(index).stream()
+    return roster.listEntries(index).stream()
         .filter(entry -> entry.listRevokedGenerations().contains(generation))
         .mapToLong(RosterEntry::getSigningWallMillis)
         .min()
@@ -72,11 +77,13 @@ public final class CatalogCuts {
   }
 
   private State getMissingState(int index, long generation, Standing standing) {
-    if (roster.findHandset(index, generation, entry -> entry.enrolment().publisher()) == null) {
+    if (!hadRight(index, generation)) {
       return State.NONE;
     }
     RosterEntry withdrawal =
-        standing == Standing.ENROLLED ? null : roster.findFirstWithdrawal(index, generation);
+        standing == Standing.ENROLLED
+            ? null
+            : roster.getHistory(index).findFirstWithdrawal(generation);
     boolean withdrawnBeforeUpgrade = withdrawal != null && !withdrawal.statesHandsets();
     if (standing == Standing.REVOKED) {
       return withdrawnBeforeUpgrade && isRevocation(Objects.requireNonNull(withdrawal))
@@ -85,38 +92,51 @@ public final class CatalogCuts {
     } else if (withdrawnBeforeUpgrade) {
       return State.MISSING_AFTER_UPGRADE;
     }
-    Member latest = Objects.requireNonNull(roster.findHandset(index, generation, entry -> true));
-    return standing == Standing.RETIRED || !latest.enrolment().publisher()
+    Member latest =
+        standing == Standing.ENROLLED
+            ? roster.findMember(index)
+            : roster.findHandset(index, generation, entry -> true);
+    return standing == Standing.RETIRED || !Objects.requireNonNull(latest).enrolment().publisher()
         ? State.MISSING
         : State.NONE;
+  }
+
+  /** Either of two handsets that two laptops enrolled with one generation may have had it. */
+  private boolean hadRight(int index, long generation) {
+    return roster.findHandset(index, generation, entry -> entry.enrolment().publisher()) != null
+        || (generation > 0
+            && roster.listEntries(index).stream()
+                .anyMatch(entry -> entry.getMember().grantsPublishing(generation)));
   }
 
   /** Returns the entries of the cut in force, the last first, or none. */
   private List<RosterEntry> listParts(int index, long generation) {
     int grantVersion = getGrantVersion(index, generation);
-    List<RosterEntry> parts = new ArrayList<>();
-    int firstVersion = 0;
-    for (RosterEntry entry : roster.listEntries(RosterEntry.SETTINGS_INDEX)) {
-      int version = entry.getMember().version();
-      CutPart part = version > grantVersion ? entry.findCutPart() : null;
+    List<RosterEntry> entries = roster.getState().readProgramGraph().listEntries();
+    Map<Long, Map<Integer, RosterEntry>> partsByCut = new HashMap<>();
+    for (int offset = entries.size() - 1; offset >= 0; offset--) {
+      RosterEntry entry = entries.get(offset);
+      CutPart part = entry.getMember().version() > grantVersion ? entry.findCutPart() : null;
       if (part != null && part.index() == index && part.generation() == generation) {
-        if (version - part.partIndex() != firstVersion) {
-          firstVersion = version - part.partIndex();
-          parts.clear();
-        }
-        parts.add(entry);
+        Map<Integer, RosterEntry> parts =
+            partsByCut.computeIfAbsent(part.cutId(), id -> new LinkedHashMap<>());
+        parts.putIfAbsent(part.partIndex(), entry);
         if (parts.size() == part.partCount()) {
-          return parts;
+          return new ArrayList<>(parts.values());
         }
       }
     }
     return List.of();
   }
 
+  /** An edit that only repeats the right is no grant, so one that is concurrent undoes no cut. */
   private int getGrantVersion(int index, long generation) {
-    Member grant =
-        roster.findHandset(index, generation, entry -> entry.grantsPublishing(generation));
-    return grant == null ? 0 : grant.version();
+    MemberHistory history = roster.getState().findHistory(index);
+    return history == null
+        ? 0
+        : history
+            .getGraph()
+            .findLastSetVersion(entry -> entry.getMember().grantsPublishing(generation));
   }
 
   private static boolean isRevocation(RosterEntry entry) {

@@ -3,14 +3,22 @@ package org.vikela.core.identity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
-import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
-/** What one roster entry has of a {@link CatalogCut}. A cut's parts have consecutive versions. */
+/**
+ * What one roster entry has of a {@link CatalogCut}.
+ *
+ * @param cutId a hash of the whole cut, which tells the parts of concurrent cuts apart
+ */
 record CutPart(
-    int index, int generation, int partIndex, int partCount, boolean isFinal, List<Long> hashes) {
+    int index,
+    int generation,
+    long cutId,
+    int partIndex,
+    int partCount,
+    boolean isFinal,
+    List<Long> hashes) {
   /** Keeps an entry within the 64 KiB of a record in the commit counter. */
   private static final int MAX_HASH_COUNT = 4_096;
 
@@ -20,11 +28,13 @@ record CutPart(
   private static final int PART_COUNT_TAG = 4;
   private static final int FINAL_TAG = 5;
   private static final int HASHES_TAG = 6;
+  private static final int CUT_ID_TAG = 7;
 
   /** Returns at least one part. */
   static List<CutPart> splitCut(Member handset, CatalogCut cut) {
     List<Long> hashes = new ArrayList<>(new TreeSet<>(cut.entryHashes()));
     int partCount = Math.max(1, (hashes.size() + MAX_HASH_COUNT - 1) / MAX_HASH_COUNT);
+    long cutId = Hashes.computeId(EntryIds.encode(hashes)) + cut.state().name().hashCode();
     List<CutPart> parts = new ArrayList<>();
     for (int partIndex = 0; partIndex < partCount; partIndex++) {
       int offset = partIndex * MAX_HASH_COUNT;
@@ -32,6 +42,7 @@ record CutPart(
           new CutPart(
               handset.index(),
               handset.generation(),
+              cutId,
               partIndex,
               partCount,
               cut.state() == CatalogCut.State.FINAL,
@@ -41,28 +52,24 @@ record CutPart(
   }
 
   static CutPart decode(FieldReader fields) {
-    List<Long> hashes = new ArrayList<>();
-    for (ByteReader list = fields.getSection(HASHES_TAG); list.hasRemaining(); ) {
-      hashes.add(list.readLong());
-    }
     return new CutPart(
         fields.getBounded(INDEX_TAG, Member.MAX_VERSION),
         fields.getBounded(GENERATION_TAG, Member.MAX_GENERATION),
+        fields.getLong(CUT_ID_TAG, 0),
         fields.getBounded(PART_INDEX_TAG, Member.MAX_VERSION),
         fields.getBounded(PART_COUNT_TAG, Member.MAX_VERSION),
         fields.getBoolean(FINAL_TAG),
-        hashes);
+        EntryIds.read(fields.getSection(HASHES_TAG)));
   }
 
   FieldWriter encode() {
-    ByteWriter list = new ByteWriter();
-    hashes.forEach(list::writeLong);
     return new FieldWriter()
         .writeVarint(INDEX_TAG, index)
         .writeVarint(GENERATION_TAG, generation)
+        .writeLong(CUT_ID_TAG, cutId)
         .writeVarint(PART_INDEX_TAG, partIndex)
         .writeVarint(PART_COUNT_TAG, partCount)
         .writeBoolean(FINAL_TAG, isFinal)
-        .writeBytes(HASHES_TAG, list.toByteArray());
+        .writeBytes(HASHES_TAG, EntryIds.encode(hashes));
   }
 }

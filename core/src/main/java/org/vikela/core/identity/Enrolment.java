@@ -1,5 +1,6 @@
 package org.vikela.core.identity;
 
+import java.util.Objects;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
@@ -8,14 +9,26 @@ import org.vikela.core.wire.MalformedDataException;
  * @param deviceId the address that apps use
  * @param name the name shown to people
  * @param publisher whether the device may publish files
+ * @param district the district whose laptops may change the device, or empty for none
  */
-public record Enrolment(String deviceId, String name, String village, boolean publisher) {
+public record Enrolment(
+    String deviceId, String name, String village, boolean publisher, String district) {
   private static final int MAX_TEXT_LENGTH = 128;
 
   public Enrolment {
     requireText("device_id", deviceId);
     requireText("name", name);
     requireText("village", village);
+    // An invitation that release 0.5.0 stored has no district.
+    district = Objects.toString(district, "");
+    if (!district.isEmpty()) {
+      requireText("district", district);
+    }
+  }
+
+  /** Creates an enrolment in no district. */
+  public Enrolment(String deviceId, String name, String village, boolean publisher) {
+    this(deviceId, name, village, publisher, "");
   }
 
   private static void requireText(String field, String value) {
@@ -26,6 +39,10 @@ public record Enrolment(String deviceId, String name, String village, boolean pu
   }
 
   public Enrolment withVillage(String newVillage) {
-    return new Enrolment(deviceId, name, newVillage, publisher);
+    return new Enrolment(deviceId, name, newVillage, publisher, district);
+  }
+
+  public Enrolment withDistrict(String newDistrict) {
+    return new Enrolment(deviceId, name, village, publisher, newDistrict);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The facility keys that one handset can unwrap from its roster. They are never stored. A
- * generation has several keys if the roster has entries from two copies of the programme.
+ * generation has several keys if two laptops have rotated the key.
  */
 final class FacilityKeyring {
   private record KeyId(int facilityIndex, int keyGeneration) {}
@@ -21,8 +21,8 @@ final class FacilityKeyring {
   private final int ownIndex;
   private final Map<KeyId, List<PrivateKeys>> unwrapped = new HashMap<>();
 
-  /** The versions of the entries whose key and previous key are in {@link #unwrapped}. */
-  private final Set<Integer> unwrappedVersions = new HashSet<>();
+  /** The ids of the entries whose key and replaced keys are in {@link #unwrapped}. */
+  private final Set<Long> unwrappedIds = new HashSet<>();
 
   FacilityKeyring(Roster roster, PrivateKeys handsetKeys, int ownIndex) {
     this.roster = roster;
@@ -32,11 +32,16 @@ final class FacilityKeyring {
 
   List<PrivateKeys> listKeys(int facilityIndex, int keyGeneration) {
     if (roster.findFacility(facilityIndex) != null) {
-      for (int version : roster.listVersions(facilityIndex)) {
-        if (!unwrappedVersions.contains(version)) {
-          unwrapEntry(roster.getLog().getEntry(version));
-        }
-      }
+      List<RosterEntry> entries = roster.listEntries(facilityIndex);
+      entries.addAll(roster.getHistory(facilityIndex).listCutEntries());
+      // A key that one entry yields can open a concurrent entry with a higher version.
+      int previousCount;
+      do {
+        previousCount = unwrappedIds.size();
+        entries.stream()
+            .filter(entry -> !unwrappedIds.contains(entry.getId()))
+            .forEach(this::unwrapEntry);
+      } while (unwrappedIds.size() > previousCount);
     }
     return List.copyOf(unwrapped.getOrDefault(new KeyId(facilityIndex, keyGeneration), List.of()));
   }
@@ -53,13 +58,12 @@ final class FacilityKeyring {
       keys = FacilityKeys.unwrapKeys(entry, handsetKeys);
     }
     if (keys != null) {
-      unwrappedVersions.add(member.version());
+      unwrappedIds.add(entry.getId());
       addKeys(id, keys);
-      byte[] previousSeed = FacilityKeys.unwrapPreviousSeed(entry, keys);
-      if (previousSeed != null) {
+      for (FacilityKeys.Seed seed : FacilityKeys.unwrapReplacedSeeds(entry, keys)) {
         addKeys(
-            new KeyId(member.index(), id.keyGeneration() - 1),
-            new PrivateKeys(previousSeed, keys.getCurves()));
+            new KeyId(member.index(), seed.keyGeneration()),
+            new PrivateKeys(seed.bytes(), keys.getCurves()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package org.vikela.core.identity;
 
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
@@ -31,6 +32,11 @@ public final class Hashes {
 
   public static byte[] computeSha256(byte[] data) {
     return SHA256.get().digest(data);
+  }
+
+  /** Returns the first 8 bytes of the SHA-256 of {@code data}. */
+  static long computeId(byte[] data) {
+    return ByteBuffer.wrap(computeSha256(data)).getLong();
   }
 
   public static byte[] computeHmac(byte[] key, byte[] data) {

@@ -16,14 +16,8 @@ public final class Headquarters {
     if (named != null && named.isActiveDevice()) {
       return named;
     }
-    Member first = null;
-    for (Member member : roster.getMembers()) {
-      if (member.isActiveDevice() && member.enrolment().publisher()) {
-        return member;
-      } else if (member.isActiveDevice() && first == null) {
-        first = member;
-      }
-    }
-    return first;
+    Member publisher =
+        roster.findFirstMember(member -> member.isActiveDevice() && member.enrolment().publisher());
+    return publisher != null ? publisher : roster.findFirstMember(Member::isActiveDevice);
   }
 }

@@ -8,9 +8,7 @@ public record Identity(Roster roster, int index, PrivateKeys keys) {
   public Member getMember() {
     Member member = roster.findMember(index);
     if (member == null
-        || !Arrays.equals(
-            roster.getLog().getKeys(member.version()).signingKey(),
-            keys.getPublicKeys().signingKey())) {
+        || !Arrays.equals(roster.getKeys(member).signingKey(), keys.getPublicKeys().signingKey())) {
       throw new IllegalArgumentException(
           "the roster has no entry for this device key at index "
               + index

@@ -3,13 +3,16 @@ package org.vikela.core.identity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry of the roster's log, without its keys. The latest entry for an index is in force.
+ * What one roster entry states, without its keys, or what all entries at an index state together.
  *
- * @param version the entry's position in the log, from 1
- * @param index the device's number in frames and stored rows, from 0; it survives replacement
- * @param villageIndex the village's number, from 0, in order of first enrolment
+ * @param version the entry's depth in the graph, from 1. It exceeds that of each earlier entry at
+ *     its index that the signer had. Laptops that work apart sign entries with equal versions.
+ * @param index the device's number in frames and stored rows. It is sparse, and survives
+ *     replacement.
+ * @param villageIndex the village's number, which is sparse too
  * @param generation how often the handset has been replaced; always 0 for a facility
  * @param facility the members of a shared address, or null for a device
+ * @param delegationId the {@link Delegation#id} of the signer, or 0 for the programme's key
  */
 public record Member(
     int version,
@@ -18,7 +21,8 @@ public record Member(
     int generation,
     boolean revoked,
     Enrolment enrolment,
-    @Nullable Facility facility) {
+    @Nullable Facility facility,
+    long delegationId) {
   /** The limit on roster versions, and so on device and village indexes. */
   public static final int MAX_VERSION = 1 << 22;
 
@@ -26,6 +30,18 @@ public record Member(
   static final int MAX_GENERATION = 4_095;
 
   private static final int COMMIT_NUMBER_BITS = 40;
+
+  /** Creates an entry that the programme's key signs. */
+  public Member(
+      int version,
+      int index,
+      int villageIndex,
+      int generation,
+      boolean revoked,
+      Enrolment enrolment,
+      @Nullable Facility facility) {
+    this(version, index, villageIndex, generation, revoked, enrolment, facility, 0);
+  }
 
   /** Creates the entry of a device. */
   public Member(
@@ -40,6 +56,16 @@ public record Member(
 
   public boolean isFacility() {
     return facility != null;
+  }
+
+  /** Returns whether a delegated key signed this entry, which release 0.5.0 cannot verify. */
+  public boolean isDelegated() {
+    return delegationId != 0;
+  }
+
+  Member markRevoked() {
+    return new Member(
+        version, index, villageIndex, generation, true, enrolment, facility, delegationId);
   }
 
   /** Returns whether this entry revokes or replaces {@code handset}, rather than editing it. */

@@ -1,8 +1,8 @@
 package org.vikela.core.identity;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,22 +29,22 @@ public final class Membership {
   private final List<Runnable> groupKeyListeners = new ArrayList<>();
   private final List<Runnable> settingsListeners = new ArrayList<>();
   private final List<Runnable> moveListeners = new ArrayList<>();
+  private final List<Runnable> entryListeners = new ArrayList<>();
   private final FacilityKeyring keyring;
   private final Standings standings;
-  private Member self;
+  private final OwnHandset own;
   private GroupCipher groupCipher;
 
   public Membership(Identity identity, Kernel kernel) {
     Transaction transaction = kernel.getTransaction();
     this.identity = identity;
-    self = identity.getMember();
     log = new StoredRosterLog(identity.roster(), transaction);
     roster = log.getRoster();
     backup = new RosterBackup(kernel, identity.keys(), log);
     List<RosterEntry> restoredEntries = backup.reconcileEntries();
     revokedHandsets = new RevokedHandsets(kernel, roster, log.getRevocationVersion());
-    self = roster.findLatestEdit(self);
-    keyring = new FacilityKeyring(roster, identity.keys(), self.index());
+    own = new OwnHandset(kernel, roster, identity);
+    keyring = new FacilityKeyring(roster, identity.keys(), getSelf().index());
     recovery = new RosterRecovery(transaction);
     standings = new Standings(kernel, roster, recovery, revokedHandsets);
     restoredEntries.forEach(standings::recordRevocations);
@@ -56,24 +56,52 @@ public final class Membership {
 
   /** Returns this handset's entry. An edit changes its name, village or right to publish. */
   public Member getSelf() {
-    return self;
+    return own.getSelf();
+  }
+
+  /** Returns what no entry changes: a move takes effect with a reload, which it requests. */
+  public OwnIndexes getOwnIndexes() {
+    return own.getIndexes();
   }
 
   public boolean isOfOwnVillage(Member member) {
-    return member.villageIndex() == self.villageIndex();
+    return member.villageIndex() == getSelf().villageIndex();
   }
 
   /** Returns whether this handset knows that it was revoked or replaced, which is final. */
   public boolean isWithdrawn() {
-    return findWithdrawal(self) != null;
+    return own.isWithdrawn();
   }
 
   /** Returns the entry that proves that {@code handset} was revoked or replaced, if it was. */
   public @Nullable RosterEntry findWithdrawal(Member handset) {
     Member latest = findMember(handset.index());
-    return latest != null && latest.withdrawsHandset(handset)
-        ? roster.getSignedEntry(latest)
-        : null;
+    if (latest == null || (!latest.revoked() && latest.generation() == handset.generation())) {
+      return null;
+    }
+    List<RosterEntry> proof =
+        roster.listWithdrawalProof(roster.getHistory(handset.index()).getKeyEntry(handset));
+    return proof.isEmpty() ? null : proof.get(0);
+  }
+
+  /**
+   * Returns the entries that prove that the handset with {@code agreementKey} was withdrawn, or
+   * none. Unlike a generation, the key tells apart the handsets that two laptops have enrolled.
+   */
+  public List<RosterEntry> listWithdrawalProof(int index, byte[] agreementKey) {
+    Member latest = findMember(index);
+    RosterEntry handset =
+        latest == null
+                || (!latest.revoked()
+                    && Arrays.equals(getKeys(latest).agreementKey(), agreementKey))
+            ? null
+            : roster.findEntryByKey(index, agreementKey);
+    return handset == null ? List.of() : roster.listWithdrawalProof(handset);
+  }
+
+  /** Returns an entry of this handset, one of the programme's key if any, and then its proofs. */
+  public List<RosterEntry> listOwnEntries() {
+    return own.listEntries();
   }
 
   /** Returns the standing of the handset that had {@code incarnation}. */
@@ -114,9 +142,9 @@ public final class Membership {
     return roster;
   }
 
-  /** Returns the highest version up to which this device has every entry. */
+  /** See {@link Roster#getVersion}. */
   public int getVersion() {
-    return log.getVersion();
+    return roster.getVersion();
   }
 
   /** Returns the latest known entry, which may be a revocation. */
@@ -134,7 +162,24 @@ public final class Membership {
    */
   public @Nullable Member findHandset(int index, long incarnation) {
     Member handset = roster.findHandset(index, Member.getGenerationOf(incarnation), entry -> true);
-    return handset == null ? null : roster.applyRevocation(handset);
+    Member latest = handset == null ? null : findMember(index);
+    return latest != null && handset != null && latest.generation() == handset.generation()
+        ? latest
+        : handset;
+  }
+
+  /** As {@link #findHandset}, but only a device's handset with {@code agreementKey}. */
+  public @Nullable Member findHandset(int index, long incarnation, byte[] agreementKey) {
+    Member handset = findHandset(index, incarnation);
+    if (handset == null || !Arrays.equals(getKeys(handset).agreementKey(), agreementKey)) {
+      RosterEntry other = roster.findEntryByKey(index, agreementKey);
+      handset = other == null ? null : other.getMember();
+    }
+    return handset == null
+            || handset.isFacility()
+            || handset.generation() != Member.getGenerationOf(incarnation)
+        ? null
+        : handset;
   }
 
   /** As {@link #findHandset}, but among the entries that grant the right to publish. */
@@ -143,23 +188,13 @@ public final class Membership {
         index, Member.getGenerationOf(incarnation), entry -> entry.enrolment().publisher());
   }
 
-  /** Returns a view of the latest known entry of every device and facility, by index. */
+  /** See {@link Roster#getMembers}. */
   public List<Member> listMembers() {
     return roster.getMembers();
   }
 
-  /** Returns the versions above {@link #getVersion} from a note file or a handshake. */
-  public int[] listDetachedVersions() {
-    return log.listDetachedVersions().toArray();
-  }
-
-  /** Returns the latest entries of the devices and facilities that {@link #listMembers} omits. */
-  public List<Member> listDetachedMembers() {
-    return log.listDetachedMembers();
-  }
-
   public PublicKeys getKeys(Member member) {
-    return log.getKeys(member.version());
+    return roster.getKeys(member);
   }
 
   /** Returns the latest entry at {@code index} if it is a facility's, which may be revoked. */
@@ -170,6 +205,11 @@ public final class Membership {
   /** Returns the facilities of which a device is a member, by index. */
   public List<Member> listFacilities(int deviceIndex) {
     return roster.listFacilities(deviceIndex);
+  }
+
+  /** Returns the checks for an id that two laptops have enrolled. */
+  public IdClaims getIdClaims() {
+    return new IdClaims(roster);
   }
 
   /** Returns the address of a new note to {@code id}: its entry, or its aliased facility. */
@@ -230,6 +270,11 @@ public final class Membership {
     listeners.add(listener);
   }
 
+  /** Calls {@code listener} in the transaction that stores any entry. */
+  public void addEntryListener(Runnable listener) {
+    entryListeners.add(listener);
+  }
+
   /** Calls {@code listener} in the transaction that moves this handset to another village. */
   public void addMoveListener(Runnable listener) {
     moveListeners.add(listener);
@@ -240,31 +285,26 @@ public final class Membership {
     groupKeyListeners.add(listener);
   }
 
-  /** Returns a value that is equal on two devices if they know of the same revoked handsets. */
-  public long getRevocationDigest() {
-    return roster.getRevocations().getDigest();
-  }
-
-  /** Returns the entries behind {@link #getRevocationDigest}, the highest version first. */
-  public Iterator<RosterEntry> iterateRevocations() {
-    return roster.getRevocations().iterateEntries();
-  }
-
-  /** Verifies and stores {@code entry} if its version is new, or it withdraws another handset. */
-  public void acceptEntry(RosterEntry entry) {
-    int version = entry.getMember().version();
-    if (!log.hasEntry(version)) {
-      requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      saveEntry(entry);
-    } else if (log.isNewForkedRevocation(entry)) {
-      requireSignature(entry.isSignedBy(log.getProgramKeys()), "roster entry " + version);
-      saveForkedRevocation(entry);
+  /** Verifies and stores {@code entry} if it is new. One of an unknown delegation is ignored. */
+  public boolean acceptEntry(RosterEntry entry) {
+    PublicKeys signerKeys = roster.containsEntry(entry) ? null : roster.findSignerKeys(entry);
+    if (signerKeys == null) {
+      return false;
     }
+    requireSignature(entry.isSignedBy(signerKeys), "roster entry " + entry.getMember().version());
+    saveEntry(entry);
+    return true;
+  }
+
+  /** As {@link #acceptEntry}, for entries in any order. */
+  public void acceptEntries(List<RosterEntry> entries) {
+    entries.stream().filter(entry -> !entry.getMember().isDelegated()).forEach(this::acceptEntry);
+    entries.stream().filter(entry -> entry.getMember().isDelegated()).forEach(this::acceptEntry);
   }
 
   /**
-   * Verifies and stores {@code key} if it is newer. It is ignored while a withdrawal that it
-   * excludes is unknown, because this device would pass it on to the withdrawn handset.
+   * Verifies and stores {@code key} if it is newer. It must follow all entries of its sender, or
+   * this device could pass it on to a handset that it excludes.
    */
   public void acceptGroupKey(GroupKey key) {
     if (log.isNewer(key) && key.getRosterVersion() <= getVersion() && !isWithdrawn()) {
@@ -276,41 +316,45 @@ public final class Membership {
     }
   }
 
-  /** Rejects {@code other} if one of {@code entryCount} entries differs from this device's. */
-  public void requireSameEntries(RosterLog other, int firstVersion, int entryCount) {
-    log.requireSameProgram(other);
-    log.requireSameEntries(other, firstVersion, entryCount);
-  }
-
-  /** Imports {@code entry} and returns true if it is a revocation whose version has another. */
-  public boolean importForkedRevocation(RosterEntry entry) {
-    boolean forked = entry.getMember().isDeviceRevocation() && log.hasOtherEntry(entry);
-    if (forked && log.isNewForkedRevocation(entry)) {
-      saveForkedRevocation(entry);
-    }
-    return forked;
+  /** Adds every entry of {@code other} that this device lacks, in one transaction. */
+  public void importRoster(RosterLog other) {
+    importEntries(other, 0, other.getEntryCount());
+    finishImport(other);
   }
 
   /**
-   * Imports the next {@code maxEntryCount} entries of {@code newer}, so that a large roster can
-   * take several transactions, and returns whether the import is complete.
+   * Adds {@code count} entries of {@code other} from {@code firstPosition}, so that a large roster
+   * can take several transactions. {@link #finishImport} follows the last.
    */
-  public boolean importEntries(RosterLog newer, int maxEntryCount) {
-    log.requireSameProgram(newer);
-    int lastVersion = Math.min(newer.getVersion(), getVersion() + maxEntryCount);
-    for (int version = getVersion() + 1; version <= lastVersion; version++) {
-      if (!log.hasEntry(version)) {
-        saveEntry(newer.getEntry(version));
-      }
+  public void importEntries(RosterLog other, int firstPosition, int count) {
+    roster.requireSameProgram(other);
+    int endPosition = Math.min(other.getEntryCount(), firstPosition + count);
+    for (int next = firstPosition; next < endPosition; next++) {
+      int position = next;
+      other.visitEntry(
+          position,
+          (member, id) -> {
+            if (roster.findPosition(member.index(), id) >= 0) {
+              return;
+            } else if (other.isVerifiedByProgram()) {
+              saveEntry(other.readEntry(position));
+            } else {
+              acceptEntry(other.readEntry(position));
+            }
+          });
     }
-    GroupKey key = newer.findGroupKey();
+  }
+
+  /** Takes the group key of {@code other}, and ends a recovery if this device had nothing more. */
+  public void finishImport(RosterLog other) {
+    roster.requireSameProgram(other);
+    GroupKey key = other.findGroupKey();
     if (key != null) {
       acceptGroupKey(key);
     }
-    if (getVersion() == newer.getVersion() && !standings.isProvedOutdated()) {
+    if (log.getEntryCount() == other.getEntryCount() && !standings.isProvedOutdated()) {
       recovery.finishRecovery();
     }
-    return lastVersion == newer.getVersion();
   }
 
   /** Records that the store is old or damaged, so that withdrawals may have been forgotten. */
@@ -318,9 +362,14 @@ public final class Membership {
     recovery.startRecovery();
   }
 
-  /** Returns whether {@link #isStandingKnown} is false for any device. */
+  /**
+   * Returns whether {@link #isStandingKnown} is false for any device but a hub, which may be the
+   * only peer that this device ever has.
+   */
   public boolean isRecovering() {
-    return recovery.isRecovering();
+    return recovery.isRecovering()
+        && (standings.isProvedOutdated()
+            || roster.listHubs().stream().noneMatch(hub -> recovery.isWitness(hub.deviceIndex())));
   }
 
   /** Returns the refusal of an unknown {@code subject}, which is temporary during a recovery. */
@@ -357,38 +406,37 @@ public final class Membership {
     return revokedHandsets;
   }
 
-  private void recordChange(RosterEntry entry) {
-    backup.recordEntry(entry);
-    standings.recordRevocations(entry);
-    standings.notifyEntry(entry.getMember().index());
-  }
-
   private void saveEntry(RosterEntry entry) {
-    log.saveEntry(entry);
-    Member member = entry.getMember();
-    recordChange(entry);
-    if (member.equals(findMember(member.index()))) {
-      int previousVillageIndex = self.villageIndex();
-      if (member.index() == self.index()) {
-        self = roster.findLatestEdit(self);
-      }
+    int index = entry.getMember().index();
+    Member previous = findMember(index);
+    int previousVillageIndex = getSelf().villageIndex();
+    List<Integer> otherIndexes = log.saveEntry(entry);
+    backup.recordEntry(entry);
+    own.onEntryAdded(index == getSelf().index() || otherIndexes.contains(getSelf().index()));
+    standings.recordRevocations(entry);
+    standings.notifyEntry(index);
+    Member member = findMember(index);
+    if (member != null && (!member.equals(previous) || member.isFacility() || isKeyEntry(entry))) {
       listeners.forEach(listener -> listener.accept(member));
-      if (self.villageIndex() != previousVillageIndex) {
-        moveListeners.forEach(Runnable::run);
+    }
+    for (int otherIndex : otherIndexes) {
+      standings.notifyEntry(otherIndex);
+      Member other = findMember(otherIndex);
+      if (other != null) {
+        listeners.forEach(listener -> listener.accept(other));
       }
-    } else if (member.index() == RosterEntry.SETTINGS_INDEX) {
+    }
+    if (getSelf().villageIndex() != previousVillageIndex) {
+      moveListeners.forEach(Runnable::run);
+    }
+    if (index == RosterEntry.SETTINGS_INDEX) {
       settingsListeners.forEach(Runnable::run);
     }
+    entryListeners.forEach(Runnable::run);
   }
 
-  private void saveForkedRevocation(RosterEntry entry) {
-    Member previous = findMember(entry.getMember().index());
-    log.saveForkedRevocation(entry);
-    recordChange(entry);
-    Member latest = findMember(entry.getMember().index());
-    if (latest != null && !latest.equals(previous)) {
-      listeners.forEach(listener -> listener.accept(latest));
-    }
+  private boolean isKeyEntry(RosterEntry entry) {
+    return roster.getHistory(entry.getMember().index()).getKeyEntry().getId() == entry.getId();
   }
 
   private static void requireSignature(boolean valid, String subject) {

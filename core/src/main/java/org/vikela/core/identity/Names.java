@@ -26,6 +26,9 @@ public final class Names {
    * invisible characters, or the apostrophes and dashes that a word processor substitutes.
    */
   public static String getComparisonKey(String name) {
+    if (isAsciiWord(name)) {
+      return name.toLowerCase(Locale.ROOT);
+    }
     String key = FORMAT_CHARACTERS.matcher(name).replaceAll("");
     // Upper-casing first also folds characters such as ß, whose upper case is two letters.
     key = Normalizer.normalize(key, Normalizer.Form.NFKD).toUpperCase(Locale.ROOT);
@@ -44,5 +47,14 @@ public final class Names {
     if (getComparisonKey(text).isEmpty()) {
       throw new IllegalArgumentException(field + " must not be blank");
     }
+  }
+
+  private static boolean isAsciiWord(String text) {
+    for (int offset = 0; offset < text.length(); offset++) {
+      if (text.charAt(offset) <= ' ' || text.charAt(offset) > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 }

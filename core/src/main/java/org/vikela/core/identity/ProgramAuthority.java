@@ -1,87 +1,118 @@
 package org.vikela.core.identity;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Villages.Village;
 
-/** The holder of the programme key, who adds, replaces and revokes devices and facilities. */
+/**
+ * A laptop's key, which adds, replaces and revokes devices and facilities. That is the programme's
+ * key, or one that is delegated for a district. Any number of laptops can work apart.
+ *
+ * <p>An {@link Enrolment} without a district leaves that of a member as it is, and gives a new one
+ * the laptop's.
+ */
 public final class ProgramAuthority {
-  private record Village(int index, String name) {}
-
-  private final PrivateKeys programKeys;
-  private final List<byte[]> entries = new ArrayList<>();
+  private final EntrySigner signer;
   private final Roster roster;
+  private final MemberSigner members;
+  private final IndexAllocator allocator;
 
-  /** By {@link Names#getComparisonKey}; the first spelling stands for all. */
-  private final Map<String, String> deviceIds = new HashMap<>();
+  /** Null until needed. By {@link Names#getComparisonKey}; the first spelling stands for all. */
+  private @Nullable Map<String, String> districts;
 
-  private final Map<String, Village> villages = new HashMap<>();
-  private final Map<Integer, String> villageNames = new HashMap<>();
-  private @Nullable GroupKey groupKey;
-  private @Nullable LongSupplier wallClock;
-  private int lastWithdrawalVersion;
-  private int withdrawalCount;
+  private @Nullable Villages villages;
 
-  /** Starts an empty roster. */
+  /** Starts an empty roster, with {@link #useConsecutiveIndexes}. */
   public ProgramAuthority(PrivateKeys programKeys) {
-    this.programKeys = programKeys;
-    roster = new Roster(new GrowingLog());
+    this(programKeys, RosterFile.decode(RosterFile.encodeEmpty(programKeys)));
+    useConsecutiveIndexes();
   }
 
-  /** Continues {@code latest}, which must be the last roster signed with {@code programKeys}. */
-  public ProgramAuthority(PrivateKeys programKeys, Roster latest) {
-    this(programKeys);
-    if (!Arrays.equals(
-        latest.getProgramKeys().signingKey(), programKeys.getPublicKeys().signingKey())) {
-      throw new IllegalArgumentException("the roster was signed with another programme key");
-    }
-    groupKey = latest.getLog().findGroupKey();
-    for (int version = 1; version <= latest.getVersion(); version++) {
-      appendEntry(latest.getLog().getEntry(version));
-    }
+  /** Continues {@code known}, which must not change any more, and may lack any later entries. */
+  public ProgramAuthority(PrivateKeys signerKeys, Roster known) {
+    signer = new EntrySigner(signerKeys, known);
+    roster = signer.getRoster();
+    members = new MemberSigner(signer);
+    allocator = new IndexAllocator(roster, signer.findDelegation());
   }
 
   /** Sets the source of the date, in Unix milliseconds, that a withdrawal states. */
   public ProgramAuthority setWallClock(LongSupplier wallClock) {
-    this.wallClock = wallClock;
+    members.setWallClock(wallClock);
     return this;
+  }
+
+  /**
+   * Numbers new members and villages from 0, which is shortest in frames. This is safe only while
+   * no other copy of the key can exist.
+   */
+  public ProgramAuthority useConsecutiveIndexes() {
+    allocator.useConsecutiveIndexes();
+    return this;
+  }
+
+  /** Continues the run of {@code index}, which this process has given to its latest device. */
+  public void continueIndexesAfter(int index) {
+    allocator.continueRun(index);
+  }
+
+  public RosterMerger getMerger() {
+    return new RosterMerger(
+        signer,
+        members,
+        allocator,
+        () -> {
+          districts = null;
+          villages = null;
+        });
+  }
+
+  public DelegationIssuer getDelegationIssuer() {
+    return new DelegationIssuer(signer, members, allocator);
+  }
+
+  /** Returns whether {@code member} is in this laptop's district, or the key is the programme's. */
+  public boolean mayChange(Member member) {
+    return signer.mayChange(member);
   }
 
   /** Adds a device. Its village takes the spelling with which that village was first enrolled. */
   public Member enroll(Enrolment enrolment, PublicKeys keys) {
     requireUnusedId(enrolment.deviceId());
-    return signEntry(createMember(roster.getMembers().size(), 0, enrolment, null), keys);
+    return signEnrolment(enrolment, keys, getOwnDistrict());
   }
 
   /**
-   * Sets the name, village and right to publish of a device, or the first two of a facility, and
-   * keeps its keys. Returns the entry in force, which is the previous one if nothing differs.
+   * Sets the name, village, district and right to publish of a device, or all but the last of a
+   * facility, and keeps its keys. Returns its state, and signs nothing if that does not change.
    */
-  public Member editMember(Enrolment enrolment) {
-    Member previous = getMember(enrolment.deviceId());
-    Member edited =
-        createMember(previous.index(), previous.generation(), enrolment, previous.facility());
+  public Member editMember(Enrolment given) {
+    return editMember(given, getMember(given.deviceId()).enrolment().district());
+  }
+
+  /** As {@link #editMember(Enrolment)}, with the district that an empty one stands for. */
+  public Member editMember(Enrolment given, String defaultDistrict) {
+    Member previous = getMember(given.deviceId());
+    Village village = selectVillage(given);
+    Enrolment enrolment = completeEnrolment(given, village, defaultDistrict);
     if (previous.revoked()) {
       throw new IllegalArgumentException("'" + enrolment.deviceId() + "' is revoked");
-    } else if (edited.enrolment().equals(previous.enrolment())) {
+    } else if (enrolment.equals(previous.enrolment())) {
       return previous;
-    } else if (!previous.isFacility()) {
-      return signEntry(edited, roster.getLog().getKeys(previous.version()));
-    } else if (enrolment.publisher()) {
+    } else if (previous.isFacility() && enrolment.publisher()) {
       throw new IllegalArgumentException(
           "facility '" + enrolment.deviceId() + "' cannot publish; its members can");
     }
-    return signFacility(new FacilityDraft(roster, edited));
+    return recordNames(members.signEdit(previous, village, enrolment));
   }
 
   /**
@@ -89,7 +120,8 @@ public final class ProgramAuthority {
    * assignments. Only revoked entries keep the former name.
    */
   public void renameVillage(int villageIndex, String name) {
-    if (villages.containsKey(Names.getComparisonKey(name))) {
+    Names.requireLegible("village", name);
+    if (getVillages().findVillage(name) != null) {
       throw new IllegalArgumentException("village '" + name + "' exists already");
     }
     List<Member> residents =
@@ -102,13 +134,15 @@ public final class ProgramAuthority {
               + getVillageName(villageIndex)
               + "' has no working device to carry a new name");
     }
-    villages.put(Names.getComparisonKey(name), new Village(villageIndex, name));
-    residents.forEach(member -> editMember(member.enrolment().withVillage(name)));
+    getVillages().renameVillage(villageIndex, name);
+    for (Member resident : residents) {
+      members.signEdit(resident, new Village(villageIndex, name), resident.enrolment());
+    }
   }
 
   /** Throws an {@link IllegalArgumentException} for an unknown {@code name}. */
   public int getVillageIndex(String name) {
-    Village village = villages.get(Names.getComparisonKey(name));
+    Village village = getVillages().findVillage(name);
     if (village == null) {
       throw new IllegalArgumentException("the roster has no village '" + name + "'");
     }
@@ -116,16 +150,26 @@ public final class ProgramAuthority {
   }
 
   public String getVillageName(int villageIndex) {
-    return Objects.requireNonNull(villageNames.get(villageIndex));
+    return getVillages().getName(villageIndex);
   }
 
-  /** Adds a shared address, whose notes any of the devices {@code memberIds} receives. */
-  public Member createFacility(Enrolment enrolment, List<String> memberIds) {
-    requireUnusedId(enrolment.deviceId());
+  /**
+   * Adds a shared address, whose notes any of the devices {@code memberIds} receives. By default it
+   * is in the district of the first.
+   */
+  public Member createFacility(Enrolment given, List<String> memberIds) {
+    requireUnusedId(given.deviceId());
+    Village village = selectVillage(given);
+    String district =
+        memberIds.isEmpty() || signer.findDelegation() != null
+            ? getOwnDistrict()
+            : getDevice(memberIds.get(0)).enrolment().district();
+    Enrolment enrolment = completeEnrolment(given, village, district);
+    int index = allocator.allocateFacilityIndex(enrolment);
     FacilityDraft draft =
-        new FacilityDraft(roster, createMember(roster.getMembers().size(), 0, enrolment, null));
+        new FacilityDraft(roster, new Member(0, index, village.index(), 0, false, enrolment));
     memberIds.forEach(id -> draft.addMember(getDevice(id)));
-    return signFacility(draft);
+    return recordNames(members.signFacility(draft));
   }
 
   /** Gives devices the facility's key, which also opens the notes that are on their way. */
@@ -140,6 +184,7 @@ public final class ProgramAuthority {
 
   /** Makes new notes to {@code deviceIds} go to the facility, even after those are revoked. */
   public Member addFacilityAliases(String facilityId, List<String> deviceIds) {
+    signer.requireProgramKey("add an alias");
     return changeFacility(facilityId, deviceIds, FacilityDraft::addAlias);
   }
 
@@ -149,7 +194,7 @@ public final class ProgramAuthority {
 
   public void setSettings(ProgramSettings settings) {
     if (!settings.equals(roster.getSettings())) {
-      appendEntry(RosterEntry.signSettings(getNextVersion(), settings, programKeys));
+      signer.signProgramEntry(settings, signer.createFields(RosterEntry.SETTINGS_INDEX));
     }
   }
 
@@ -162,25 +207,40 @@ public final class ProgramAuthority {
   public void signCut(Member handset, CatalogCut cut) {
     if (!cut.equals(getCuts().getCut(handset.index(), handset.generation()))) {
       for (CutPart part : CutPart.splitCut(handset, cut)) {
-        appendEntry(
-            RosterEntry.signCutPart(getNextVersion(), part, roster.getSettings(), programKeys));
+        signer.signProgramEntry(RosterEntry.CUT_PART_TAG, part.encode());
       }
     }
   }
 
-  /** Returns the latest entry of a device or facility. */
+  /** Returns the state of a device or facility. */
   public @Nullable Member findMember(String id) {
     return roster.findMember(id);
   }
 
-  /** Returns a view of the latest entry of every device and facility, by index. */
+  public @Nullable Member findMember(int index) {
+    return roster.findMember(index);
+  }
+
+  /** Returns each enrolment of {@code id} that is in force: several only in a conflict. */
+  public List<Member> listEnrolments(String id) {
+    List<Member> claims = new IdClaims(roster).listClaims(id);
+    claims.removeIf(Member::revoked);
+    claims.sort(new IdClaims(roster)::compareEnrolment);
+    return claims;
+  }
+
+  public List<RosterConflict> listConflicts() {
+    return roster.listConflicts();
+  }
+
+  /** Returns a view of every device and facility, in order of enrolment. */
   public List<Member> listMembers() {
     return roster.getMembers();
   }
 
   /** Throws an {@link IllegalArgumentException} if any spelling of {@code deviceId} is enrolled. */
   public void requireUnusedId(String deviceId) {
-    String enrolledId = deviceIds.get(Names.getComparisonKey(deviceId));
+    String enrolledId = new IdClaims(roster).findSpelling(deviceId);
     if (enrolledId != null) {
       throw new IllegalArgumentException(
           "device_id '"
@@ -192,42 +252,59 @@ public final class ProgramAuthority {
 
   /**
    * Gives an enrolled or revoked address to a new handset; the old keys stop working. It stays in
-   * its facilities, whose keys rotate.
+   * its facilities, whose keys rotate. After {@link RosterConflict.Kind#SHARED_INDEX}, it gets a
+   * new index instead, in no facility.
    */
-  public Member replace(Enrolment enrolment, PublicKeys keys) {
-    Member previous = getDevice(enrolment.deviceId());
-    if (previous.generation() == Member.MAX_GENERATION) {
-      throw new IllegalArgumentException(
-          "device_id '"
-              + enrolment.deviceId()
-              + "' has reached the limit of "
-              + Member.MAX_GENERATION
-              + " replacements");
+  public Member replace(Enrolment given, PublicKeys keys) {
+    String nameKey = Names.getComparisonKey(given.name());
+    Member previous =
+        listEnrolments(given.deviceId()).stream()
+            .filter(claim -> !claim.isFacility())
+            .filter(claim -> Names.getComparisonKey(claim.enrolment().name()).equals(nameKey))
+            .reduce((earlier, later) -> later)
+            .orElse(getDevice(given.deviceId()));
+    if (roster.getHistory(previous.index()).isSuspended()) {
+      retireEnrolment(previous);
+      return signEnrolment(given, keys, previous.enrolment().district());
     }
-    return signWithdrawal(
-        createMember(previous.index(), previous.generation() + 1, enrolment, null),
-        keys,
-        HandsetStatement.EMPTY);
+    Village village = selectVillage(given);
+    Enrolment enrolment = completeEnrolment(given, village, previous.enrolment().district());
+    retireOtherEnrolments(previous);
+    return recordNames(members.signReplacement(previous, village.index(), enrolment, keys));
+  }
+
+  /**
+   * Resolves the conflicts of an id in favour of {@code kept}, one of its {@link #listEnrolments}.
+   * The others are retired, and it joins the facilities of those with its name.
+   */
+  public Member keepEnrolment(Member kept) {
+    retireOtherEnrolments(kept);
+    return members.signConfirmation(kept);
   }
 
   /**
    * Closes a facility. For a device, revokes its current handset and each replaced one that is not
-   * retired, and rotates the keys of its facilities.
+   * retired, and rotates the keys of its facilities. This applies to every enrolment of the id.
    */
   public Member revoke(String deviceId) {
-    Member member = getMember(deviceId);
+    listOtherEnrolments(getMember(deviceId)).forEach(this::revokeEnrolment);
+    return revokeEnrolment(getMember(deviceId));
+  }
+
+  private Member revokeEnrolment(Member member) {
     if (!member.isFacility()) {
       SortedSet<Integer> generations = listReplacedGenerations(member, Standing.REPLACED);
-      if (roster.getStanding(member.index(), member.generation()) != Standing.REVOKED) {
+      if (roster.getStanding(member.index(), member.generation()) != Standing.REVOKED
+          || !roster.getHistory(member.index()).listOtherClaims().isEmpty()) {
         generations.add(member.generation());
       }
-      return signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
+      return members.signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
     } else if (member.revoked()) {
       return member;
     }
     FacilityDraft draft = new FacilityDraft(roster, member);
     draft.revokeFacility();
-    return signFacility(draft);
+    return members.signFacility(draft);
   }
 
   /** Revokes every replaced handset of a device, and leaves its current one as it is. */
@@ -235,23 +312,30 @@ public final class ProgramAuthority {
     Member member = getDevice(deviceId);
     SortedSet<Integer> generations = listReplacedGenerations(member, Standing.REPLACED);
     generations.addAll(listReplacedGenerations(member, Standing.RETIRED));
-    return signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
+    return members.signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
   }
 
   /** As {@link #revoke}, but for a current handset that was returned. A revocation stays. */
   public Member retire(String deviceId) {
-    Member member = getDevice(deviceId);
+    listOtherEnrolments(getDevice(deviceId)).forEach(this::retireEnrolment);
+    return retireEnrolment(getDevice(deviceId));
+  }
+
+  private Member retireEnrolment(Member member) {
+    if (member.isFacility()) {
+      return revokeEnrolment(member);
+    }
     SortedSet<Integer> generations = new TreeSet<>();
-    if (!member.revoked()) {
+    if (!member.revoked() || !roster.getHistory(member.index()).listOtherClaims().isEmpty()) {
       generations.add(member.generation());
     }
-    return signHandsets(member, new HandsetStatement(new TreeSet<>(), generations));
+    return members.signHandsets(member, new HandsetStatement(new TreeSet<>(), generations));
   }
 
   /** Retires the replaced handsets of a device that are not revoked. */
   public Member retireReplacedHandsets(String deviceId) {
     Member member = getDevice(deviceId);
-    return signHandsets(
+    return members.signHandsets(
         member,
         new HandsetStatement(new TreeSet<>(), listReplacedGenerations(member, Standing.REPLACED)));
   }
@@ -263,22 +347,32 @@ public final class ProgramAuthority {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Repeats the entry of {@code device} with {@code handsets}, unless that names none. */
-  private Member signHandsets(Member device, HandsetStatement handsets) {
-    if (handsets.equals(HandsetStatement.EMPTY)) {
-      return device;
+  private List<Member> listOtherEnrolments(Member member) {
+    List<Member> others = listEnrolments(member.enrolment().deviceId());
+    others.removeIf(other -> other.index() == member.index());
+    return others;
+  }
+
+  private void retireOtherEnrolments(Member kept) {
+    for (Member other : listOtherEnrolments(kept)) {
+      boolean isSameWorker =
+          Names.getComparisonKey(other.enrolment().name())
+              .equals(Names.getComparisonKey(kept.enrolment().name()));
+      for (Member facility : roster.listFacilities(other.index())) {
+        if (isSameWorker && kept.isActiveDevice() && mayChange(facility)) {
+          FacilityDraft draft = new FacilityDraft(roster, facility);
+          draft.removeMember(other);
+          draft.addMember(kept);
+          members.signFacility(draft);
+        }
+      }
+      retireEnrolment(other);
     }
-    Member entry =
-        new Member(
-            getNextVersion(),
-            device.index(),
-            device.villageIndex(),
-            device.generation(),
-            device.revoked()
-                || handsets.revokedGenerations().contains(device.generation())
-                || handsets.retiredGenerations().contains(device.generation()),
-            device.enrolment());
-    return signWithdrawal(entry, roster.getLog().getKeys(device.version()), handsets);
+  }
+
+  /** Returns the roster without a copy. It follows the entries that this signs. */
+  public Roster getRosterView() {
+    return roster;
   }
 
   /** Returns an immutable copy of the roster. */
@@ -291,59 +385,14 @@ public final class ProgramAuthority {
    * withdrawn since the last one.
    */
   public byte[] encodeRoster() {
-    if (isGroupKeyOutdated()) {
-      advanceGroupKey();
-    }
-    return RosterFile.encode(entries, groupKey, programKeys);
-  }
-
-  /** Appends {@code signedEntries}, which a restored roster has lost. */
-  public void appendSignedEntries(List<RosterEntry> signedEntries) {
-    for (RosterEntry entry : signedEntries) {
-      int version = entries.size() + 1;
-      if (entry.getMember().version() != version
-          || !entry.isSignedBy(programKeys.getPublicKeys())) {
-        throw new IllegalArgumentException(
-            "the entry for version " + version + " has another version or an invalid signature");
-      } else if (!isIndexConsistent(entry.getMember())) {
-        throw new IllegalArgumentException(
-            "the device's entry for version "
-                + version
-                + " is from another branch of the roster, so none of its entries was added");
-      }
-      appendEntry(entry);
-    }
-  }
-
-  /** Returns whether {@code member} has the index of its id, or the next index for a new id. */
-  private boolean isIndexConsistent(Member member) {
-    Member previous = roster.findMember(member.enrolment().deviceId());
-    return member.index() == RosterEntry.SETTINGS_INDEX
-        || member.index() == (previous == null ? roster.getMembers().size() : previous.index());
-  }
-
-  private boolean isGroupKeyOutdated() {
-    return lastWithdrawalVersion > (groupKey == null ? 0 : groupKey.getRosterVersion());
-  }
-
-  /**
-   * The generation is the number of withdrawals. It thus exceeds that of every key that another
-   * copy of the programme has signed for fewer of them.
-   */
-  private void advanceGroupKey() {
-    int generation = groupKey == null ? 0 : groupKey.getGeneration();
-    int nextGeneration =
-        Math.min(Math.max(generation + 1, withdrawalCount), GroupKey.MAX_GENERATION);
-    if (nextGeneration > generation) {
-      groupKey = GroupKey.sign(nextGeneration, lastWithdrawalVersion, programKeys);
-    }
+    return signer.encodeFile();
   }
 
   /** As {@link #findMember}, but throws an {@link IllegalArgumentException} for an unknown id. */
   public Member getMember(String deviceId) {
     Member member = roster.findMember(deviceId);
     if (member == null) {
-      String similarId = deviceIds.get(Names.getComparisonKey(deviceId));
+      String similarId = new IdClaims(roster).findSpelling(deviceId);
       throw new IllegalArgumentException(
           "device_id '"
               + deviceId
@@ -378,109 +427,64 @@ public final class ProgramAuthority {
     Member facility = getFacility(facilityId);
     FacilityDraft draft = new FacilityDraft(roster, facility);
     ids.forEach(id -> change.accept(draft, getDevice(id)));
-    return draft.createFacility().equals(facility.facility()) ? facility : signFacility(draft);
+    return draft.isChanged() ? members.signFacility(draft) : facility;
   }
 
-  private Member signWithdrawal(Member device, PublicKeys keys, HandsetStatement handsets) {
-    boolean excludesKey = excludesKey(device);
-    Long wallMillis = wallClock == null ? null : wallClock.getAsLong();
-    appendEntry(RosterEntry.signWithdrawal(device, keys, handsets, wallMillis, programKeys));
-    if (!excludesKey) {
-      return device;
-    }
-    for (Member facility : roster.listFacilities(device.index(), Facility::listAssignedIndexes)) {
-      FacilityDraft draft = new FacilityDraft(roster, facility);
-      draft.rotateKey();
-      signFacility(draft);
-    }
-    return device;
+  private Member signEnrolment(Enrolment given, PublicKeys keys, String defaultDistrict) {
+    Village village = selectVillage(given);
+    Enrolment enrolment = completeEnrolment(given, village, defaultDistrict);
+    return recordNames(
+        members.signEnrolment(
+            allocator.allocateDeviceIndex(keys), village.index(), enrolment, keys));
   }
 
-  private Member signFacility(FacilityDraft draft) {
-    RosterEntry entry = draft.signEntry(getNextVersion(), programKeys);
-    appendEntry(entry);
-    return entry.getMember();
-  }
-
-  private Member createMember(
-      int index, int generation, Enrolment given, @Nullable Facility facility) {
+  private Village selectVillage(Enrolment given) {
     Names.requireLegible("device_id", given.deviceId());
     Names.requireLegible("name", given.name());
     Names.requireLegible("village", given.village());
-    Village village =
-        villages.getOrDefault(
-            Names.getComparisonKey(given.village()),
-            new Village(roster.getVillageCount(), given.village()));
-    Enrolment enrolment =
-        new Enrolment(given.deviceId(), given.name(), village.name(), given.publisher());
-    return new Member(
-        getNextVersion(), index, village.index(), generation, false, enrolment, facility);
+    Village known = getVillages().findVillage(given.village());
+    return known != null ? known : getVillages().createVillage(given.village(), allocator);
   }
 
-  private Member signEntry(Member member, PublicKeys keys) {
-    appendEntry(RosterEntry.sign(member, keys, programKeys));
+  /** Returns the spelling with which the roster first had {@code district}. */
+  public String spellDistrict(String district) {
+    if (district.isEmpty()) {
+      return district;
+    }
+    Names.requireLegible("district", district);
+    if (districts == null) {
+      districts = new HashMap<>();
+      Map<String, String> known = districts;
+      Stream.concat(
+              roster.getDelegations().listDelegations().stream().map(Delegation::district),
+              listMembers().stream().map(member -> member.enrolment().district()))
+          .distinct()
+          .forEach(name -> known.putIfAbsent(Names.getComparisonKey(name), name));
+    }
+    return districts.computeIfAbsent(Names.getComparisonKey(district), key -> district);
+  }
+
+  private Enrolment completeEnrolment(Enrolment given, Village village, String defaultDistrict) {
+    return given
+        .withVillage(village.name())
+        .withDistrict(
+            given.district().isEmpty() ? defaultDistrict : spellDistrict(given.district()));
+  }
+
+  private String getOwnDistrict() {
+    Delegation delegation = signer.findDelegation();
+    return delegation == null ? "" : delegation.district();
+  }
+
+  private Member recordNames(Member member) {
+    getVillages().addVillage(Village.of(member));
     return member;
   }
 
-  /** Returns whether the next {@code entry} ends or replaces its device's current handset. */
-  private boolean excludesKey(Member entry) {
-    Member previous = roster.findMember(entry.index());
-    return previous != null
-        && (entry.generation() > previous.generation() || (entry.revoked() && !previous.revoked()));
-  }
-
-  private int getNextVersion() {
-    if (entries.size() >= Member.MAX_VERSION) {
-      throw new IllegalArgumentException(
-          "the roster has reached the limit of " + Member.MAX_VERSION + " entries");
+  private Villages getVillages() {
+    if (villages == null) {
+      villages = Villages.read(roster);
     }
-    return entries.size() + 1;
-  }
-
-  private void appendEntry(RosterEntry entry) {
-    Member member = entry.getMember();
-    Enrolment enrolment = member.enrolment();
-    boolean excludesKey = excludesKey(member);
-    entries.add(entry.getEncoded());
-    roster.addMember(member);
-    roster.addToVillage(member);
-    if (member.index() == RosterEntry.SETTINGS_INDEX) {
-      return;
-    }
-    deviceIds.putIfAbsent(Names.getComparisonKey(enrolment.deviceId()), enrolment.deviceId());
-    String formerName = villageNames.put(member.villageIndex(), enrolment.village());
-    if (formerName != null && !formerName.equals(enrolment.village())) {
-      villages.remove(
-          Names.getComparisonKey(formerName), new Village(member.villageIndex(), formerName));
-    }
-    villages.putIfAbsent(
-        Names.getComparisonKey(enrolment.village()),
-        new Village(member.villageIndex(), enrolment.village()));
-    if (excludesKey) {
-      lastWithdrawalVersion = member.version();
-      withdrawalCount++;
-    }
-  }
-
-  private final class GrowingLog implements RosterLog {
-    @Override
-    public PublicKeys getProgramKeys() {
-      return programKeys.getPublicKeys();
-    }
-
-    @Override
-    public @Nullable GroupKey findGroupKey() {
-      return groupKey;
-    }
-
-    @Override
-    public int getVersion() {
-      return entries.size();
-    }
-
-    @Override
-    public RosterEntry getEntry(int version) {
-      return RosterEntry.decode(entries.get(version - 1));
-    }
+    return villages;
   }
 }

@@ -12,8 +12,15 @@ public final class PublicKeys {
   private final byte[] signingKey;
 
   private final Curves curves;
+  private final boolean readsCompressedNotes;
 
   PublicKeys(byte[] agreementKey, byte[] signingKey, Curves curves) {
+    this(agreementKey, signingKey, curves, false);
+  }
+
+  private PublicKeys(
+      byte[] agreementKey, byte[] signingKey, Curves curves, boolean readsCompressedNotes) {
+    this.readsCompressedNotes = readsCompressedNotes;
     this.curves = curves;
     this.agreementKey = agreementKey;
     this.signingKey = signingKey;
@@ -25,6 +32,23 @@ public final class PublicKeys {
 
   public byte[] signingKey() {
     return signingKey;
+  }
+
+  /**
+   * Returns whether the keys were enrolled for a release that reads compressed notes. A {@link
+   * RosterEntry} states this, and {@link #write} does not.
+   */
+  public boolean readsCompressedNotes() {
+    return readsCompressedNotes;
+  }
+
+  public PublicKeys withReadsCompressedNotes(boolean value) {
+    return new PublicKeys(agreementKey, signingKey, curves, value);
+  }
+
+  /** Returns the first 8 bytes of the signing key. */
+  public long getId() {
+    return new ByteReader(signingKey).readLong();
   }
 
   /** Returns whether {@code signature} was made over {@code data} for this {@code purpose}. */

@@ -31,6 +31,11 @@ public final class RevokedHandsets {
   /** The highest version of a revocation that {@link #handsets} omits, or 0. */
   private int omittedVersion;
 
+  /** The highest version of a revocation among the log's first {@link #scannedCount} entries. */
+  private int latestRosterRevocation;
+
+  private int scannedCount;
+
   /** {@code storedVersion} is that of the store's latest revocation, which the counter may lack. */
   RevokedHandsets(Kernel kernel, Roster roster, int storedVersion) {
     this.kernel = kernel;
@@ -105,11 +110,28 @@ public final class RevokedHandsets {
 
   private boolean isRevocationMissing(int latestVersion, Predicate<Handset> filter) {
     int version = roster.getVersion();
-    return version < latestVersion
-        && (version < omittedVersion
-            || handsets.stream()
+    return isOmittedRevocationMissing()
+        || (version < latestVersion
+            && handsets.stream()
                 .anyMatch(
                     handset -> filter.test(handset) && getWithdrawalVersion(handset) > version));
+  }
+
+  /** Nothing names that handset, so only a revocation at its version or later can stand for it. */
+  private boolean isOmittedRevocationMissing() {
+    RosterLog log = roster.getLog();
+    for (;
+        latestRosterRevocation < omittedVersion && scannedCount < log.getEntryCount();
+        scannedCount++) {
+      Member member = log.readMember(scannedCount);
+      if (!member.isDelegated()
+          && (member.revoked()
+              || (member.isReplacement()
+                  && !log.readEntry(scannedCount).listRevokedGenerations().isEmpty()))) {
+        latestRosterRevocation = Math.max(latestRosterRevocation, member.version());
+      }
+    }
+    return latestRosterRevocation < omittedVersion;
   }
 
   /**
@@ -121,7 +143,9 @@ public final class RevokedHandsets {
     if (entry != null && !identifyHandset(entry).equals(handset)) {
       return 0;
     }
-    RosterEntry withdrawal = roster.findFirstWithdrawal(handset.index(), handset.generation());
+    MemberHistory history = roster.getState().findHistory(handset.index());
+    RosterEntry withdrawal =
+        history == null ? null : history.findFirstWithdrawal(handset.generation());
     return withdrawal == null ? Integer.MAX_VALUE : withdrawal.getMember().version();
   }
 
@@ -130,7 +154,7 @@ public final class RevokedHandsets {
   }
 
   private Handset identifyHandset(Member member) {
-    ByteReader key = new ByteReader(roster.getLog().getKeys(member.version()).signingKey());
+    ByteReader key = new ByteReader(roster.getKeys(member).signingKey());
     return new Handset(member.index(), member.generation(), key.readFixed(FINGERPRINT_BYTES));
   }
 

@@ -1,137 +1,116 @@
 package org.vikela.core.identity;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.wire.ByteReader;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
 
 /**
- * Finds devices and villages in a {@link RosterLog}. It holds under 100 bytes for each device, and
- * reads entries from the log on demand.
+ * The devices, facilities and settings that a set of signed entries states, whichever laptops
+ * signed them and in whichever order they arrived (journal/roster-graph.md). It holds under 100
+ * bytes for each device, and reads entries from the {@link RosterLog} on demand.
  *
  * <p>The roster of a {@link Membership} grows as its device learns entries. Any other is immutable
  * and thread-safe, so a process shares one instance.
  */
 public final class Roster {
-  /** No village has this index, because an index is below its version. */
-  private static final int REVOKED_VILLAGE_INDEX = Member.MAX_VERSION;
-
   private final RosterLog log;
-  private final @Nullable Roster base;
-  private final Revocations revocations;
-  private final LongIntMap latestVersions = new LongIntMap();
+  private final RosterState state;
+  private volatile @Nullable List<RosterConflict> cachedConflicts;
 
-  /** Links the entries of each device, from the latest to the earliest. */
-  private final LongIntMap previousVersions = new LongIntMap();
-
-  private final LongIntMap indexesByIdHash = new LongIntMap();
-
-  /** The village in which each device is counted. */
-  private final LongIntMap villagesByDevice = new LongIntMap();
-
-  private final LongIntMap villageSizes = new LongIntMap();
-
-  /** The latest entry of each facility, which routing reads for every note. */
-  private final List<Member> facilities = new ArrayList<>();
-
-  private final LongIntMap facilityPositions = new LongIntMap();
-
-  /** By device index: the facilities that have named it in any entry. */
-  private final Map<Integer, Set<Integer>> facilityIndexes = new HashMap<>();
-
-  private int memberCount;
-  private int villageCount;
-
-  /** Reads every entry of {@code log} once. */
+  /** Reads every entry of {@code log} once, and those of an index with several twice. */
   public Roster(RosterLog log) {
     this.log = log;
-    base = null;
-    revocations = new Revocations(log, null);
-    for (int version = 1; version <= log.getVersion(); version++) {
-      Member member = log.getMember(version);
-      addMember(member);
-      addToVillage(member);
-      if (member.isWithdrawal()) {
-        revocations.addLogEntry(member);
-      }
+    state = new RosterState(null, log, log.getEntryCount());
+    for (int position = 0; position < log.getEntryCount(); position++) {
+      log.visitEntry(position, state::addEntry);
     }
+    state.applyEntries();
+    state.getEntries().sortEntries();
+    state.getMembers().sortMembers();
   }
 
   /** Extends {@code base} without copying it. The caller adds the later entries of {@code log}. */
   Roster(Roster base, RosterLog log) {
     this.log = log;
-    this.base = base;
-    revocations = new Revocations(log, base.revocations);
-    memberCount = base.memberCount;
-    villageCount = base.villageCount;
+    state = new RosterState(base.state, log, 0);
   }
 
   public RosterLog getLog() {
     return log;
   }
 
+  public EntrySet getEntrySet() {
+    return state.getEntries();
+  }
+
   public PublicKeys getProgramKeys() {
     return log.getProgramKeys();
   }
 
-  /** Returns the highest version up to which the log has every entry. */
+  /** See {@link EntrySet#getVersion}. Rosters with equal versions can have different entries. */
   public int getVersion() {
-    return log.getVersion();
+    return state.getEntries().getVersion();
+  }
+
+  public Delegations getDelegations() {
+    return state.getDelegations();
   }
 
   /**
-   * Returns a view of the entry in force for each device and facility, by index, even if revoked.
+   * Returns a view of every device and facility, even if revoked, in order of enrolment. An offset
+   * in it is no index.
    */
   public List<Member> getMembers() {
     return new MemberList();
   }
 
-  /**
-   * Returns the latest entry of a device, which may be a revocation. A handset that only another
-   * branch has replaced counts as revoked, since this branch lacks its successor.
-   */
+  /** Returns the first enrolled member that {@code filter} accepts, the same for equal sets. */
+  public @Nullable Member findFirstMember(Predicate<Member> filter) {
+    List<Member> members = getMembers();
+    int baseCount = state.getMembers().getBaseCount();
+    List<Member> candidates = new ArrayList<>();
+    members.subList(0, baseCount).stream().filter(filter).findFirst().ifPresent(candidates::add);
+    members.subList(baseCount, members.size()).stream()
+        .filter(filter)
+        .findFirst()
+        .ifPresent(candidates::add);
+    return candidates.stream().min(new IdClaims(this)::compareEnrolment).orElse(null);
+  }
+
+  /** Returns the state of a device or facility, which may be revoked. */
   public @Nullable Member findMember(int index) {
-    int version = findValue(roster -> roster.latestVersions, index);
-    if (version == LongIntMap.ABSENT || index == RosterEntry.SETTINGS_INDEX) {
-      return null;
-    }
     Member facility = findFacility(index);
-    if (facility != null) {
-      return facility;
-    }
-    Member latest = log.getMember(version);
-    return revocations.findForkedReplacement(latest) == null
-        ? applyRevocation(latest)
-        : markRevoked(latest);
+    return facility != null ? facility : state.findMember(index);
   }
 
+  /** If two laptops have enrolled {@code deviceId}, this returns the one that gets its notes. */
   public @Nullable Member findMember(String deviceId) {
-    Member member = findMember(findValue(roster -> roster.indexesByIdHash, hashId(deviceId)));
-    return member != null && member.enrolment().deviceId().equals(deviceId) ? member : null;
+    return new IdClaims(this).findMember(deviceId);
   }
 
-  /** Returns the latest entry at {@code index} if it is a facility's, which may be revoked. */
+  /** Returns the state at {@code index} if it is a facility's, which may be revoked. */
   public @Nullable Member findFacility(int index) {
-    int position = facilityPositions.get(index);
-    if (position != LongIntMap.ABSENT) {
-      return facilities.get(position);
-    }
-    return base == null ? null : base.findFacility(index);
+    return state.getMembers().findFacility(index);
+  }
+
+  /** Returns every facility, even if revoked, by index. */
+  public List<Member> listFacilities() {
+    return state.getMembers().listFacilityIndexes().stream()
+        .map(index -> Objects.requireNonNull(findFacility(index)))
+        .collect(Collectors.toList());
   }
 
   /** Returns the facilities of which a device is a member, by index. */
@@ -142,7 +121,7 @@ public final class Roster {
   /** Returns the facilities that have {@code deviceIndex} among their {@code indexes}. */
   List<Member> listFacilities(int deviceIndex, Function<Facility, Collection<Integer>> indexes) {
     List<Member> found = new ArrayList<>();
-    for (int index : getFacilityIndexes(deviceIndex)) {
+    for (int index : state.getMembers().listFacilityIndexes(deviceIndex)) {
       Member entry = Objects.requireNonNull(findFacility(index));
       if (indexes.apply(Objects.requireNonNull(entry.facility())).contains(deviceIndex)) {
         found.add(entry);
@@ -152,275 +131,331 @@ public final class Roster {
   }
 
   public ProgramSettings getSettings() {
-    int version = findValue(roster -> roster.latestVersions, RosterEntry.SETTINGS_INDEX);
-    return version == LongIntMap.ABSENT
-        ? ProgramSettings.DEFAULT
-        : log.getEntry(version).getSettings();
+    return state.getSettings();
   }
 
-  /** Returns the known entries at {@code index}, from the latest to the earliest. */
+  /** Returns the hubs of the settings whose device is known and not revoked. */
+  public List<Hub> listHubs() {
+    List<Hub> hubs = new ArrayList<>();
+    for (Hub hub : getSettings().hubs()) {
+      Member device = findMember(hub.deviceIndex());
+      if (device != null && device.isActiveDevice()) {
+        hubs.add(hub);
+      }
+    }
+    return hubs;
+  }
+
+  /** Returns what a coordinator must resolve. */
+  public List<RosterConflict> listConflicts() {
+    List<RosterConflict> conflicts = cachedConflicts;
+    if (conflicts == null) {
+      conflicts = RosterConflict.listConflicts(this);
+      cachedConflicts = conflicts;
+    }
+    return conflicts;
+  }
+
+  /** Returns the valid entries of a device or facility, the highest version first. */
   public List<RosterEntry> listEntries(int index) {
-    return listVersions(index).stream().map(log::getEntry).collect(Collectors.toList());
-  }
-
-  /** Returns the versions of {@link #listEntries}, without reading the log. */
-  List<Integer> listVersions(int index) {
-    List<Integer> versions = new ArrayList<>();
-    int version = findValue(roster -> roster.latestVersions, index);
-    for (; version != LongIntMap.ABSENT; version = findPreviousVersion(version)) {
-      versions.add(version);
-    }
-    return versions;
-  }
-
-  /**
-   * Returns whether an entry of {@code facilityIndex} from {@code firstVersion} on lists {@code
-   * deviceIndex} as a member.
-   */
-  public boolean wasMemberSince(int deviceIndex, int facilityIndex, int firstVersion) {
-    return listEntries(facilityIndex).stream()
-        .map(RosterEntry::getMember)
-        .anyMatch(
-            entry ->
-                entry.version() >= firstVersion
-                    && entry.facility() != null
-                    && entry.facility().memberIndexes().contains(deviceIndex));
-  }
-
-  public int getVillageCount() {
-    return villageCount;
-  }
-
-  /** Returns how many devices are in the village and not revoked. */
-  public int getVillageSize(int villageIndex) {
-    return Math.max(0, findValue(roster -> roster.villageSizes, villageIndex));
-  }
-
-  /** Returns what the entries of every branch state about one handset of a device. */
-  public Standing getStanding(int index, long generation) {
-    Member latest = findMember(index);
-    Member handset = findHandset(index, generation, entry -> true);
-    if (latest == null || handset == null) {
-      return Standing.UNVERIFIED;
-    } else if (!latest.withdrawsHandset(handset)) {
-      return Standing.ENROLLED;
-    }
-    Standing standing = Standing.REPLACED;
-    for (RosterEntry entry : listEntriesOfAllBranches(index)) {
-      if (entry.listRevokedGenerations().contains(handset.generation())) {
-        return Standing.REVOKED;
-      } else if (entry.listRetiredGenerations().contains(handset.generation())) {
-        standing = Standing.RETIRED;
-      }
-    }
-    return standing;
-  }
-
-  /** Returns the entries at {@code index}, and other branches' revocations of their handsets. */
-  List<RosterEntry> listEntriesOfAllBranches(int index) {
-    List<RosterEntry> entries = new ArrayList<>();
-    for (RosterEntry entry : listEntries(index)) {
-      entries.add(entry);
-      RosterEntry revocation = revocations.findEntry(entry.getMember());
-      if (revocation != null) {
-        entries.add(revocation);
-      }
-    }
+    MemberHistory history = state.findHistory(index);
+    List<RosterEntry> entries =
+        new ArrayList<>(history == null ? List.of() : history.getGraph().listEntries());
+    Collections.reverse(entries);
     return entries;
   }
 
   /**
-   * Returns the entry of a device or facility that was in force at {@code rosterVersion}, or else
-   * its earliest known one.
+   * Returns whether {@code deviceIndex} is a member in an entry of {@code facilityIndex} that no
+   * entry up to {@code firstVersion} supersedes. That includes every laptop's concurrent entries.
+   */
+  public boolean wasMemberSince(int deviceIndex, int facilityIndex, int firstVersion) {
+    return findFacility(facilityIndex) != null
+        && getHistory(facilityIndex).getGraph().listEntriesSince(firstVersion).stream()
+            .anyMatch(
+                entry -> MemberHistory.getFacility(entry).memberIndexes().contains(deviceIndex));
+  }
+
+  /**
+   * Returns whether {@code handset} had the facility's key {@code keyGeneration}, or a later one.
+   */
+  public boolean hadFacilityKeySince(Member handset, int facilityIndex, int keyGeneration) {
+    return findFacility(facilityIndex) != null
+        && getHistory(facilityIndex).getGraph().listEntriesSince(0).stream()
+            .anyMatch(
+                entry -> {
+                  Facility facility = MemberHistory.getFacility(entry);
+                  Member holder = findMemberAt(handset.index(), entry.getMember().version());
+                  return facility.keyGeneration() >= keyGeneration
+                      && facility.memberIndexes().contains(handset.index())
+                      && (holder == null || holder.generation() <= handset.generation());
+                });
+  }
+
+  /**
+   * Returns whether a member of {@code facilityIndex} since {@code firstVersion}, as in {@link
+   * #wasMemberSince}, has left or had its handset withdrawn. A new key alone does not tell.
+   */
+  public boolean hasLostMemberSince(int facilityIndex, int firstVersion) {
+    List<RosterEntry> entries = getHistory(facilityIndex).getGraph().listEntriesSince(firstVersion);
+    for (RosterEntry entry : entries) {
+      for (int index : MemberHistory.getFacility(entry).memberIndexes()) {
+        Member earlier = findMemberAt(index, entry.getMember().version());
+        if (listRemovals(facilityIndex, index).stream()
+                .anyMatch(removal -> removal.version() > entry.getMember().version())
+            || !listFacilities(index).contains(findFacility(facilityIndex))
+            || (earlier != null && getStanding(index, earlier.generation()) != Standing.ENROLLED)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the entries of a facility that end a membership of {@code deviceIndex}. A concurrent
+   * entry that never knew of that membership ends none.
+   */
+  public List<Member> listRemovals(int facilityIndex, int deviceIndex) {
+    return findFacility(facilityIndex) == null
+        ? List.of()
+        : getHistory(facilityIndex)
+            .getGraph()
+            .listClearingEntries(
+                entry -> MemberHistory.getFacility(entry).memberIndexes().contains(deviceIndex))
+            .stream()
+            .map(RosterEntry::getMember)
+            .collect(Collectors.toList());
+  }
+
+  /** Returns how many devices are in the village and not revoked. */
+  public int getVillageSize(int villageIndex) {
+    return state.getMembers().getVillageSize(villageIndex);
+  }
+
+  /** Returns how many devices are not revoked. */
+  public int getActiveDeviceCount() {
+    return state.getMembers().getActiveDeviceCount();
+  }
+
+  /** Returns what the entries state about one handset of a device. */
+  public Standing getStanding(int index, long generation) {
+    int position = state.findSolePosition(index);
+    Member sole = position == LongIntMap.ABSENT ? null : log.readMember(position);
+    if (sole != null && !sole.revoked()) {
+      return sole.generation() == generation ? Standing.ENROLLED : Standing.UNVERIFIED;
+    }
+    MemberHistory history = state.findHistory(index);
+    return history == null ? Standing.UNVERIFIED : history.getStanding(generation);
+  }
+
+  /**
+   * Returns the latest entry of a device or facility up to {@code rosterVersion}, or else its
+   * earliest. Equal sets of entries give equal results.
    */
   public @Nullable Member findMemberAt(int index, int rosterVersion) {
-    int version = findValue(roster -> roster.latestVersions, index);
-    if (version == LongIntMap.ABSENT || index == RosterEntry.SETTINGS_INDEX) {
-      return null;
+    int position = state.findSolePosition(index);
+    if (position != LongIntMap.ABSENT) {
+      return log.readMember(position);
     }
-    while (version > rosterVersion && findPreviousVersion(version) != LongIntMap.ABSENT) {
-      version = findPreviousVersion(version);
+    Member found = null;
+    for (RosterEntry entry : listEntries(index)) {
+      found = entry.getMember();
+      if (found.version() <= rosterVersion) {
+        break;
+      }
     }
-    return log.getMember(version);
+    return found;
   }
 
-  boolean hasOneEntry(Member latest) {
-    return !latest.revoked() && findPreviousVersion(latest.version()) == LongIntMap.ABSENT;
+  /** Returns the keys of {@code member}, which is the result of any query of this roster. */
+  public PublicKeys getKeys(Member member) {
+    int position = state.findSolePosition(member.index());
+    return position != LongIntMap.ABSENT
+        ? log.readKeys(position)
+        : getHistory(member.index()).getKeyEntry(member).getKeys();
   }
 
-  /** Returns the index of every known device, including those after a missing entry. */
-  IntStream listDeviceIndexes() {
-    IntStream own = latestVersions.listKeys().mapToInt(key -> (int) key);
-    return (base == null ? own : IntStream.concat(base.listDeviceIndexes(), own))
-        .filter(index -> index != RosterEntry.SETTINGS_INDEX && findFacility(index) == null)
-        .sorted()
-        .distinct();
-  }
-
-  /** Returns the signed entry that states {@code member}; a revocation may be another branch's. */
+  /** Returns the entry that states {@code member}, or else the latest with its keys. */
   public RosterEntry getSignedEntry(Member member) {
-    RosterEntry revocation = member.revoked() ? revocations.findEntry(member) : null;
-    if (revocation == null && member.revoked() && !log.getMember(member.version()).revoked()) {
-      revocation = revocations.findForkedReplacement(member);
+    MemberHistory history = getHistory(member.index());
+    RosterEntry keyEntry = history.getKeyEntry(member);
+    RosterEntry withdrawal = member.revoked() ? history.findWithdrawal(keyEntry) : null;
+    RosterEntry exact = history.findHandsetEntry(member.generation(), member::equals);
+    return withdrawal != null ? withdrawal : exact != null ? exact : keyEntry;
+  }
+
+  /**
+   * Returns {@code entries}, and then those that a device needs to verify the delegated ones: their
+   * delegations, and the other entries at their indexes.
+   */
+  public List<RosterEntry> addProofs(List<RosterEntry> entries) {
+    List<RosterEntry> all = new ArrayList<>(entries);
+    entries.stream()
+        .filter(entry -> entry.getMember().isDelegated())
+        .forEach(entry -> addMissing(all, listEntries(entry.getMember().index())));
+    for (RosterEntry entry : new ArrayList<>(all)) {
+      if (entry.getMember().isDelegated()) {
+        addMissing(all, List.of(getDelegations().getGrantEntry(entry.getMember().delegationId())));
+      }
     }
-    return revocation != null ? revocation : log.getEntry(member.version());
+    return all;
   }
 
-  Revocations getRevocations() {
-    return revocations;
+  /** Returns the entries that revoke or replace a handset, and that release 0.5.0 can verify. */
+  public List<RosterEntry> listProgramWithdrawals() {
+    return state.listWithdrawalPositions().mapToObj(log::readEntry).collect(Collectors.toList());
   }
 
-  /** Returns the log's {@code entry}, marked as revoked if any branch has revoked its handset. */
-  Member applyRevocation(Member entry) {
-    return entry.revoked() || revocations.findEntry(entry) == null ? entry : markRevoked(entry);
+  /** Returns the log's position of the entry with {@code id} at {@code index}, or -1. */
+  public int findPosition(int index, long id) {
+    for (int position : state.getEntries().listPositionsAt(index)) {
+      if (state.getEntries().getId(position) == id) {
+        return position;
+      }
+    }
+    return LongIntMap.ABSENT;
   }
 
-  private static Member markRevoked(Member entry) {
-    return new Member(
-        entry.version(),
-        entry.index(),
-        entry.villageIndex(),
-        entry.generation(),
-        true,
-        entry.enrolment());
+  public boolean containsEntry(RosterEntry entry) {
+    for (int position : state.getEntries().listPositionsAt(entry.getMember().index())) {
+      if (state.getEntries().getId(position) == entry.getId()
+          || (log.readMember(position).equals(entry.getMember())
+              && Arrays.equals(log.readEntry(position).getEncoded(), entry.getEncoded()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void requireSameProgram(RosterLog other) {
+    if (!Arrays.equals(other.getProgramKeys().signingKey(), getProgramKeys().signingKey())) {
+      throw new RequestRejectedException(Reason.INVALID, "the roster belongs to another programme");
+    }
+  }
+
+  /** Returns the keys that must have signed {@code entry}, or null for an unknown delegation. */
+  @Nullable PublicKeys findSignerKeys(RosterEntry entry) {
+    Member member = entry.getMember();
+    Delegation delegation = getDelegations().findDelegation(member.delegationId());
+    return !member.isDelegated() ? getProgramKeys() : delegation == null ? null : delegation.keys();
   }
 
   /** Returns the latest entry of one handset of a device that {@code filter} accepts. */
   @Nullable Member findHandset(int index, long generation, Predicate<Member> filter) {
-    int version = findValue(roster -> roster.latestVersions, index);
-    for (; version != LongIntMap.ABSENT; version = findPreviousVersion(version)) {
-      Member member = log.getMember(version);
-      if (member.generation() == generation
-          && index != RosterEntry.SETTINGS_INDEX
-          && filter.test(member)) {
-        return member;
+    int position = state.findSolePosition(index);
+    if (position != LongIntMap.ABSENT) {
+      Member sole = log.readMember(position);
+      return sole.generation() == generation && filter.test(sole) ? sole : null;
+    }
+    MemberHistory history = state.findHistory(index);
+    RosterEntry entry = history == null ? null : history.findHandsetEntry(generation, filter);
+    return entry == null ? null : entry.getMember();
+  }
+
+  /** Returns the entries that prove the end of the handset of {@code handsetEntry}, or none. */
+  List<RosterEntry> listWithdrawalProof(RosterEntry handsetEntry) {
+    Member handset = handsetEntry.getMember();
+    MemberHistory history = getHistory(handset.index());
+    boolean isCut =
+        history.listCutEntries().stream().anyMatch(entry -> entry.getId() == handsetEntry.getId());
+    RosterEntry withdrawal = history.findWithdrawal(handsetEntry);
+    RosterEntry move = findMove(handset.index(), handsetEntry.getKeys());
+    if (withdrawal == null) {
+      return List.of();
+    } else if (move != null) {
+      return addProofs(List.of(withdrawal, move));
+    }
+    List<RosterEntry> cut = getDelegations().listCutEntries(handset.delegationId());
+    return isCut && !cut.isEmpty() ? cut : addProofs(List.of(withdrawal));
+  }
+
+  /** Returns the latest entry at {@code index} with {@code agreementKey}, an enrolment if any. */
+  @Nullable RosterEntry findEntryByKey(int index, byte[] agreementKey) {
+    MemberHistory history = state.findHistory(index);
+    List<RosterEntry> entries = listEntries(index);
+    entries.addAll(history == null ? List.of() : history.listAllEntries());
+    return entries.stream()
+        .filter(entry -> Arrays.equals(entry.getKeys().agreementKey(), agreementKey))
+        .min(Comparator.comparing(entry -> entry.getMember().revoked()))
+        .orElse(null);
+  }
+
+  /** Returns whether a laptop has moved a handset away from {@code index}. */
+  public boolean hasMove(int index) {
+    return state.getContestedIndexes().contains(index)
+        && getHistory(index).splitClaims().stream()
+            .anyMatch(claim -> findMove(index, claim.getKeyEntry().getKeys()) != null);
+  }
+
+  /**
+   * Returns the entry that gives the handset with {@code keys} another index than the shared one.
+   */
+  @Nullable RosterEntry findMove(int sharedIndex, PublicKeys keys) {
+    RosterEntry own =
+        state.getContestedIndexes().contains(sharedIndex)
+                && !getHistory(sharedIndex).listOtherClaims().isEmpty()
+            ? findEntryByKey(sharedIndex, keys.agreementKey())
+            : null;
+    return own == null
+        ? null
+        : state.getMembers().listIndexes(own.getMember().enrolment().deviceId()).stream()
+            .flatMap(index -> getHistory(index).listAllEntries().stream())
+            .filter(
+                entry -> entry.isMoveFrom(sharedIndex) && entry.getKeys().getId() == keys.getId())
+            .min(RosterEntry.ORDER)
+            .orElse(null);
+  }
+
+  MemberHistory getHistory(int index) {
+    return Objects.requireNonNull(state.findHistory(index), "the roster lacks that index");
+  }
+
+  RosterState getState() {
+    return state;
+  }
+
+  boolean hasOneEntry(Member latest) {
+    return !latest.revoked() && state.findSolePosition(latest.index()) != LongIntMap.ABSENT;
+  }
+
+  /** Returns the index of every known device. */
+  IntStream listDeviceIndexes() {
+    return IntStream.range(0, state.getMembers().getMemberCount())
+        .map(state.getMembers()::getIndex)
+        .filter(index -> findFacility(index) == null)
+        .sorted();
+  }
+
+  /** Adds the log's last entry, and returns the other indexes whose state it may have changed. */
+  List<Integer> addEntry(RosterEntry entry) {
+    cachedConflicts = null;
+    state.addEntry(entry.getMember(), entry.getId());
+    List<Integer> indexes = state.applyEntries();
+    indexes.remove((Integer) entry.getMember().index());
+    return indexes;
+  }
+
+  private static void addMissing(List<RosterEntry> all, List<RosterEntry> entries) {
+    for (RosterEntry entry : entries) {
+      if (all.stream().noneMatch(listed -> listed.getId() == entry.getId())) {
+        all.add(entry);
       }
     }
-    return null;
-  }
-
-  Member findLatestEdit(Member handset) {
-    Member latest = findHandset(handset.index(), handset.generation(), entry -> !entry.revoked());
-    return latest != null && latest.version() > handset.version() ? latest : handset;
-  }
-
-  /** Returns the first entry that revoked or replaced a handset, if there is one. */
-  @Nullable RosterEntry findFirstWithdrawal(int index, long generation) {
-    Member end = null;
-    int version = findValue(roster -> roster.latestVersions, index);
-    while (version != LongIntMap.ABSENT) {
-      Member stored = log.getMember(version);
-      // A replacement ends the earlier handset, even if the one that it enrolled is revoked.
-      Member entry = stored.generation() > generation ? stored : applyRevocation(stored);
-      if (entry.generation() > generation
-          || (entry.generation() == generation && entry.revoked())) {
-        end = entry;
-      }
-      version = findPreviousVersion(version);
-    }
-    if (end != null) {
-      return getSignedEntry(end);
-    }
-    Member handset = findHandset(index, generation, entry -> true);
-    return handset == null ? null : revocations.findForkedReplacement(handset);
-  }
-
-  /** Indexes a new entry; entries may come in any order. */
-  void addMember(Member member) {
-    int later = LongIntMap.ABSENT;
-    int earlier = findValue(roster -> roster.latestVersions, member.index());
-    while (earlier > member.version()) {
-      later = earlier;
-      earlier = findPreviousVersion(later);
-    }
-    if (earlier != LongIntMap.ABSENT) {
-      previousVersions.put(member.version(), earlier);
-    }
-    if (later != LongIntMap.ABSENT) {
-      previousVersions.put(later, member.version());
-      return;
-    }
-    latestVersions.put(member.index(), member.version());
-    if (member.index() == RosterEntry.SETTINGS_INDEX) {
-      return;
-    }
-    if (member.facility() != null) {
-      addFacility(member, member.facility());
-    }
-    indexesByIdHash.put(hashId(member.enrolment().deviceId()), member.index());
-    while (latestVersions.get(memberCount) != LongIntMap.ABSENT) {
-      memberCount++;
-    }
-  }
-
-  /** Counts an entry in its village; entries must come in version order. */
-  void addToVillage(Member member) {
-    if (member.index() == RosterEntry.SETTINGS_INDEX) {
-      return;
-    }
-    if (!member.isFacility()) {
-      int previousVillage = findValue(roster -> roster.villagesByDevice, member.index());
-      if (previousVillage != LongIntMap.ABSENT) {
-        villageSizes.put(previousVillage, getVillageSize(previousVillage) - 1);
-      }
-      int village = member.revoked() ? REVOKED_VILLAGE_INDEX : member.villageIndex();
-      villagesByDevice.put(member.index(), village);
-      villageSizes.put(village, getVillageSize(village) + 1);
-    }
-    villageCount = Math.max(villageCount, member.villageIndex() + 1);
-  }
-
-  private void addFacility(Member entry, Facility facility) {
-    int position = facilityPositions.get(entry.index());
-    if (position == LongIntMap.ABSENT) {
-      facilityPositions.put(entry.index(), facilities.size());
-      facilities.add(entry);
-    } else {
-      facilities.set(position, entry);
-    }
-    Set<Integer> deviceIndexes = facility.listAssignedIndexes();
-    deviceIndexes.addAll(facility.aliasIndexes());
-    for (int deviceIndex : deviceIndexes) {
-      Set<Integer> indexes = new TreeSet<>(getFacilityIndexes(deviceIndex));
-      indexes.add(entry.index());
-      facilityIndexes.put(deviceIndex, indexes);
-    }
-  }
-
-  private Set<Integer> getFacilityIndexes(int deviceIndex) {
-    Set<Integer> indexes = facilityIndexes.get(deviceIndex);
-    if (indexes != null) {
-      return indexes;
-    }
-    return base == null ? Collections.emptySet() : base.getFacilityIndexes(deviceIndex);
-  }
-
-  private int findPreviousVersion(int version) {
-    return findValue(roster -> roster.previousVersions, version);
-  }
-
-  private int findValue(Function<Roster, LongIntMap> map, long key) {
-    int value = map.apply(this).get(key);
-    return value != LongIntMap.ABSENT || base == null ? value : base.findValue(map, key);
-  }
-
-  private static long hashId(String deviceId) {
-    return new ByteReader(Hashes.computeSha256(deviceId.getBytes(UTF_8))).readLong();
   }
 
   private final class MemberList extends AbstractList<Member> implements RandomAccess {
     @Override
-    public Member get(int index) {
-      Member member = index < memberCount ? findMember(index) : null;
-      if (member == null) {
-        throw new IndexOutOfBoundsException("index " + index + " of " + memberCount + " members");
+    public Member get(int rank) {
+      if (rank < 0 || rank >= size()) {
+        throw new IndexOutOfBoundsException("offset " + rank + " of " + size() + " members");
       }
-      return member;
+      return Objects.requireNonNull(findMember(state.getMembers().getIndex(rank)));
     }
 
     @Override
     public int size() {
-      return memberCount;
+      return state.getMembers().getMemberCount();
     }
   }
 }

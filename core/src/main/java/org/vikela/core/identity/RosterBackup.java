@@ -1,14 +1,12 @@
 package org.vikela.core.identity;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
-import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
@@ -19,10 +17,7 @@ import org.vikela.core.wire.FieldWriter;
 final class RosterBackup {
   private static final int ENTRY_TAG = 1;
 
-  /** The entry is a withdrawal of another branch. Release 0.5.0 used tag 2. */
-  private static final int FORKED_TAG = 3;
-
-  /** The only field of a record that has no entry. */
+  /** The only field of a record that has no entry. Earlier releases used tags 2 and 3. */
   private static final int GROUP_KEY_TAG = 4;
 
   /** Restored entries get this fraction of the free space, since the store has several copies. */
@@ -32,7 +27,7 @@ final class RosterBackup {
   private final StoredRosterLog log;
   private final BackupCipher cipher;
 
-  /** Encrypted, by {@link #getEntryId} or key generation. */
+  /** Encrypted, by {@link RosterEntry#getId} or key generation. */
   private final Map<Long, byte[]> pendingRecords = new LinkedHashMap<>();
 
   private long availableBytes;
@@ -54,15 +49,15 @@ final class RosterBackup {
     scanEntryRecords(
         record -> {
           RosterEntry entry = RosterEntry.decode(record.getBytes(ENTRY_TAG));
-          recordedVersions.put(getEntryId(entry), entry.getMember().version());
-          if (restoreEntry(entry, record.getBoolean(FORKED_TAG))) {
+          recordedVersions.put(entry.getId(), entry.getMember().version());
+          if (restoreEntry(entry)) {
             restoredEntries.add(entry);
           }
         });
     // An upgrade, a new counter, damage or a crash after the commit leaves entries unrecorded.
     log.scanCommittedEntries(
         entry -> {
-          if (recordedVersions.get(getEntryId(entry)) == LongIntMap.ABSENT) {
+          if (recordedVersions.get(entry.getId()) == LongIntMap.ABSENT) {
             recordEntry(entry);
           }
         });
@@ -87,13 +82,8 @@ final class RosterBackup {
 
   /** Copies the stored {@code entry} after the next commit. */
   void recordEntry(RosterEntry entry) {
-    int version = entry.getMember().version();
-    boolean forked = !log.hasEntry(version) || !log.getEntry(version).isSameChange(entry);
-    FieldWriter record =
-        new FieldWriter()
-            .writeBytes(ENTRY_TAG, entry.getEncoded())
-            .writeBoolean(FORKED_TAG, forked);
-    pendingRecords.put(getEntryId(entry), cipher.encryptRecord(record.toByteArray()));
+    FieldWriter record = new FieldWriter().writeBytes(ENTRY_TAG, entry.getEncoded());
+    pendingRecords.put(entry.getId(), cipher.encryptRecord(record.toByteArray()));
   }
 
   /** Copies the stored {@code key} after the next commit. */
@@ -124,16 +114,16 @@ final class RosterBackup {
       recordGroupKey(storedKey);
     } else if (recordedKey != null
         && log.isNewer(recordedKey)
-        && recordedKey.getRosterVersion() <= log.getVersion()) {
+        && recordedKey.getRosterVersion() <= log.getRoster().getVersion()) {
       log.restoreGroupKey(recordedKey, availableBytes > 0);
     }
   }
 
   /** On a full disk, {@code entry} stays on the heap until a commit has space for it. */
-  private boolean restoreEntry(RosterEntry entry, boolean forked) {
-    boolean missing =
-        log.hasEntry(entry.getMember().version()) ? log.isNewForkedRevocation(entry) : !forked;
-    if (!missing || !entry.isSignedBy(log.getProgramKeys())) {
+  private boolean restoreEntry(RosterEntry entry) {
+    Roster roster = log.getRoster();
+    PublicKeys signerKeys = roster.containsEntry(entry) ? null : roster.findSignerKeys(entry);
+    if (signerKeys == null || !entry.isSignedBy(signerKeys)) {
       return false;
     }
     availableBytes -= entry.getEncoded().length;
@@ -146,12 +136,5 @@ final class RosterBackup {
         && kernel.appendRosterRecords(new ArrayList<>(pendingRecords.values()))) {
       pendingRecords.clear();
     }
-  }
-
-  /** Returns the first 8 bytes of the entry's signature. */
-  private static long getEntryId(RosterEntry entry) {
-    byte[] encoded = entry.getEncoded();
-    int offset = encoded.length - PublicKeys.SIGNATURE_BYTES;
-    return new ByteReader(Arrays.copyOfRange(encoded, offset, offset + Long.BYTES)).readLong();
   }
 }

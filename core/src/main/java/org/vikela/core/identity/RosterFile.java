@@ -3,7 +3,7 @@ package org.vikela.core.identity;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -11,7 +11,6 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
@@ -21,7 +20,11 @@ import org.vikela.core.wire.MalformedDataException;
  *
  * <p>The file is {@code VKRS}, the format byte, the programme's two public keys, then the content
  * and a signature of its SHA-256, both length-prefixed. The content is a header of tagged fields
- * and the entries, each length-prefixed. Any bytes after the signature are ignored.
+ * and one entry of the programme's key for each version, each length-prefixed. All other entries
+ * are in the header's last field, which release 0.5.0 skips. Any bytes after the signature are
+ * ignored.
+ *
+ * <p>A delegated key signs format 3, which has the entry of its delegation after the public keys.
  */
 public final class RosterFile implements RosterLog {
   private static final int MAGIC = 0x564b5253;
@@ -29,10 +32,20 @@ public final class RosterFile implements RosterLog {
   /** Format 1 has no header fields, and its entries have no length prefix. */
   private static final int FORMAT = 2;
 
+  private static final int DELEGATED_FORMAT = 3;
+
   private static final int GROUP_KEY_TAG = 1;
+  private static final int OTHER_ENTRIES_TAG = 2;
+
+  /** What precedes the length of each header field, all of which are byte strings. */
+  private static final byte GROUP_KEY_KEY = encodeFieldKey(GROUP_KEY_TAG);
+
+  private static final byte OTHER_ENTRIES_KEY = encodeFieldKey(OTHER_ENTRIES_TAG);
 
   /** Exceeds the file's preamble, and any entry of format 1. */
   private static final int WINDOW_BYTES = 1_400;
+
+  private static final int MAX_LENGTH_BYTES = 5;
 
   private final PublicKeys programKeys;
   private final ByteBuffer content;
@@ -46,31 +59,45 @@ public final class RosterFile implements RosterLog {
   public RosterFile(ByteBuffer file) {
     ByteBuffer input = file.duplicate();
     format = readValue(input, reader -> reader.readInt() == MAGIC ? reader.readByte() : 0);
-    if (format < 1 || format > FORMAT) {
-      throw new MalformedDataException("not a roster file of format version 1 to " + FORMAT);
+    if (format < 1 || format > DELEGATED_FORMAT) {
+      throw new MalformedDataException(
+          "not a roster file of format version 1 to " + DELEGATED_FORMAT);
     }
     programKeys = readValue(input, PublicKeys::read);
+    PublicKeys signerKeys = format == DELEGATED_FORMAT ? readDelegatedKeys(input) : programKeys;
     content = readSection(input);
     MessageDigest digest = Hashes.createSha256();
     digest.update(content.duplicate());
     byte[] signature = readValue(input, ByteReader::readBytes);
-    if (!programKeys.verify(getPurpose(format), digest.digest(), signature)) {
+    if (!signerKeys.verify(getPurpose(format), digest.digest(), signature)) {
       throw new MalformedDataException("the roster file's signature does not match its content");
     }
     ByteBuffer rows = content.duplicate();
-    FieldReader header = new FieldReader(format == 1 ? new byte[0] : copyBytes(readSection(rows)));
-    groupKey = header.hasField(GROUP_KEY_TAG) ? new GroupKey(header.getBytes(GROUP_KEY_TAG)) : null;
+    ByteBuffer header = format == 1 ? ByteBuffer.allocate(0) : readSection(rows);
+    int headerOffset = rows.position() - header.remaining();
     LongStream.Builder found = LongStream.builder();
-    while (rows.hasRemaining()) {
-      found.add(((long) rows.position() << Integer.SIZE) | computeChecksum(readEntry(rows)));
+    addLocations(rows, 0, found);
+    GroupKey foundKey = null;
+    while (header.hasRemaining()) {
+      byte fieldKey = header.get();
+      ByteBuffer value = readSection(header);
+      if (fieldKey == GROUP_KEY_KEY) {
+        foundKey = new GroupKey(copyBytes(value));
+      } else if (fieldKey == OTHER_ENTRIES_KEY) {
+        addLocations(value, headerOffset + header.position() - value.remaining(), found);
+      }
     }
+    groupKey = foundKey;
     locations = found.build().toArray();
   }
 
   /** Returns the number of bytes up to the end of the signature, without verifying {@code file}. */
   public static int measureLength(ByteBuffer file) {
     ByteBuffer input = file.duplicate();
-    readSlice(input, Integer.BYTES + Byte.BYTES + 2 * PublicKeys.KEY_BYTES);
+    ByteBuffer preamble = readSlice(input, Integer.BYTES + Byte.BYTES + 2 * PublicKeys.KEY_BYTES);
+    if (preamble.get(Integer.BYTES) == DELEGATED_FORMAT) {
+      readSection(input);
+    }
     readSection(input);
     readSection(input);
     return file.remaining() - input.remaining();
@@ -92,30 +119,70 @@ public final class RosterFile implements RosterLog {
   }
 
   @Override
-  public int getVersion() {
+  public boolean isVerifiedByProgram() {
+    return format != DELEGATED_FORMAT;
+  }
+
+  @Override
+  public int getEntryCount() {
     return locations.length;
   }
 
   @Override
-  public RosterEntry getEntry(int version) {
-    long location = locations[version - 1];
+  public RosterEntry readEntry(int position) {
+    long location = locations[position];
     ByteBuffer rows = content.duplicate();
     readSlice(rows, (int) (location >>> Integer.SIZE));
-    byte[] encoded = readEntry(rows);
+    byte[] encoded = readEncoded(rows);
     if ((int) computeChecksum(encoded) != (int) location) {
       throw new IllegalStateException(
-          "entry " + version + " of the roster file changed after its verification");
+          "entry " + (position + 1) + " of the roster file changed after its verification");
     }
     return RosterEntry.decode(encoded);
   }
 
-  static byte[] encode(List<byte[]> entries, @Nullable GroupKey groupKey, PrivateKeys programKeys) {
+  static byte[] encodeEmpty(PrivateKeys programKeys) {
+    return encodeSections(List.of(new byte[0]), programKeys.getPublicKeys(), programKeys, null);
+  }
+
+  /** {@code delegation} is that of {@code signerKeys}, or null if they are the programme's. */
+  static byte[] encode(Roster roster, PrivateKeys signerKeys, @Nullable Delegation delegation) {
+    RosterLog log = roster.getLog();
+    byte[][] sections = new byte[roster.getVersion() + 1][];
+    ByteWriter otherEntries = new ByteWriter();
+    for (int position = 0; position < log.getEntryCount(); position++) {
+      RosterEntry entry = log.readEntry(position);
+      int version = entry.getMember().version();
+      if (!entry.getMember().isDelegated()
+          && version > 0
+          && version < sections.length
+          && sections[version] == null) {
+        sections[version] = entry.getEncoded();
+      } else {
+        otherEntries.writeBytes(entry.getEncoded());
+      }
+    }
     FieldWriter header = new FieldWriter();
+    GroupKey groupKey = log.findGroupKey();
     if (groupKey != null) {
       header.writeBytes(GROUP_KEY_TAG, groupKey.getEncoded());
     }
-    List<byte[]> sections = new ArrayList<>(entries);
-    sections.add(0, header.toByteArray());
+    if (otherEntries.size() > 0) {
+      header.writeBytes(OTHER_ENTRIES_TAG, otherEntries.toByteArray());
+    }
+    sections[0] = header.toByteArray();
+    return encodeSections(
+        Arrays.asList(sections),
+        roster.getProgramKeys(),
+        signerKeys,
+        delegation == null ? null : roster.getDelegations().getGrantEntry(delegation.id()));
+  }
+
+  private static byte[] encodeSections(
+      List<byte[]> sections,
+      PublicKeys programKeys,
+      PrivateKeys signerKeys,
+      @Nullable RosterEntry grant) {
     MessageDigest digest = Hashes.createSha256();
     int contentBytes = 0;
     for (byte[] section : sections) {
@@ -123,9 +190,13 @@ public final class RosterFile implements RosterLog {
       digest.update(prefixed);
       contentBytes += prefixed.length;
     }
-    byte[] signature = programKeys.sign(getPurpose(FORMAT), digest.digest());
-    ByteWriter preamble = new ByteWriter().writeInt(MAGIC).writeByte(FORMAT);
-    programKeys.getPublicKeys().write(preamble);
+    int format = grant == null ? FORMAT : DELEGATED_FORMAT;
+    byte[] signature = signerKeys.sign(getPurpose(format), digest.digest());
+    ByteWriter preamble = new ByteWriter().writeInt(MAGIC).writeByte(format);
+    programKeys.write(preamble);
+    if (grant != null) {
+      preamble.writeBytes(grant.getEncoded());
+    }
     preamble.writeVarint(contentBytes);
     // An exact capacity avoids a second copy of a file of tens of megabytes.
     ByteWriter file = new ByteWriter(preamble.size() + contentBytes + 1 + signature.length);
@@ -134,7 +205,28 @@ public final class RosterFile implements RosterLog {
     return file.writeBytes(signature).toByteArray();
   }
 
-  private byte[] readEntry(ByteBuffer rows) {
+  private PublicKeys readDelegatedKeys(ByteBuffer input) {
+    RosterEntry grant = RosterEntry.decode(copyBytes(readSection(input)));
+    Delegation delegation = grant.isSignedBy(programKeys) ? grant.findDelegation() : null;
+    if (delegation == null) {
+      throw new MalformedDataException("the roster file's signer has no delegation");
+    }
+    return delegation.keys();
+  }
+
+  /** {@code offset} is that of the start of {@code rows} in {@link #content}. */
+  private void addLocations(ByteBuffer rows, int offset, LongStream.Builder found) {
+    while (rows.hasRemaining()) {
+      found.add(
+          ((long) (offset + rows.position()) << Integer.SIZE) | computeChecksum(readEncoded(rows)));
+    }
+  }
+
+  private static byte encodeFieldKey(int tag) {
+    return new FieldWriter().writeBytes(tag, new byte[0]).toByteArray()[0];
+  }
+
+  private byte[] readEncoded(ByteBuffer rows) {
     if (format > 1) {
       return copyBytes(readSection(rows));
     }
@@ -165,7 +257,13 @@ public final class RosterFile implements RosterLog {
   }
 
   private static ByteBuffer readSection(ByteBuffer input) {
-    return readSlice(input, readValue(input, reader -> reader.readBounded(Integer.MAX_VALUE)));
+    byte[] window = new byte[Math.min(MAX_LENGTH_BYTES, input.remaining())];
+    int start = input.position();
+    input.get(window);
+    ByteReader reader = new ByteReader(window);
+    int length = reader.readBounded(Integer.MAX_VALUE);
+    ((Buffer) input).position(start + window.length - reader.getRemainingBytes());
+    return readSlice(input, length);
   }
 
   private static ByteBuffer readSlice(ByteBuffer input, int length) {

@@ -1,8 +1,13 @@
 package org.vikela.core.identity;
 
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A programme's entries by version, from 1. The source has verified or made their signatures. */
+/**
+ * A set of entries, in the order in which one holder stored them. A position, from 0, means nothing
+ * to another holder. The source has verified or made the signatures, and a delegation precedes the
+ * entries that its key has signed.
+ */
 public interface RosterLog {
   /** Returns keys that must stay inside the programme: the first group key derives from them. */
   PublicKeys getProgramKeys();
@@ -10,16 +15,26 @@ public interface RosterLog {
   /** Returns the latest group key, or null if the first one was never replaced. */
   @Nullable GroupKey findGroupKey();
 
-  /** Returns the highest version up to which the log has every entry. */
-  int getVersion();
+  int getEntryCount();
 
-  RosterEntry getEntry(int version);
+  RosterEntry readEntry(int position);
 
-  default Member getMember(int version) {
-    return getEntry(version).getMember();
+  default Member readMember(int position) {
+    return readEntry(position).getMember();
   }
 
-  default PublicKeys getKeys(int version) {
-    return getEntry(version).getKeys();
+  default PublicKeys readKeys(int position) {
+    return readEntry(position).getKeys();
+  }
+
+  /** Passes the member and {@link RosterEntry#getId}, or a substitute that all holders use. */
+  default void visitEntry(int position, ObjLongConsumer<Member> visitor) {
+    RosterEntry entry = readEntry(position);
+    visitor.accept(entry.getMember(), entry.getId());
+  }
+
+  /** Returns false if a delegated key vouches for the log, so that each entry must be verified. */
+  default boolean isVerifiedByProgram() {
+    return true;
   }
 }

@@ -40,6 +40,10 @@ final class RosterRecovery {
     return !recovering || (witnessIndex != NO_WITNESS && witnessIndex != memberIndex);
   }
 
+  boolean isWitness(int memberIndex) {
+    return witnessIndex == memberIndex;
+  }
+
   boolean isRecovering() {
     return recovering;
   }

@@ -54,9 +54,14 @@ final class Standings {
     listeners.add(listener);
   }
 
-  /** Lists the handsets that {@code entry} revokes in the commit counter. */
+  /**
+   * Lists the handsets that {@code entry} revokes in the commit counter, unless a cut can void it.
+   */
   void recordRevocations(RosterEntry entry) {
     Member member = entry.getMember();
+    if (member.isDelegated()) {
+      return;
+    }
     for (int generation : entry.listRevokedGenerations()) {
       Member handset = roster.findHandset(member.index(), generation, candidate -> true);
       if (handset != null && roster.getStanding(member.index(), generation) == Standing.REVOKED) {
@@ -66,7 +71,7 @@ final class Standings {
     }
   }
 
-  /** Calls the listeners for a new entry of any branch at {@code index}. */
+  /** Calls the listeners for a new entry at {@code index}. */
   void notifyEntry(int index) {
     if (wasProvedOutdated != isProvedOutdated()) {
       notifyAllIndexes();

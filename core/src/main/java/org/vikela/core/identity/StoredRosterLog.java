@@ -1,69 +1,65 @@
 package org.vikela.core.identity;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.kernel.RequestRejectedException;
-import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.platform.Table;
+import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
  * The roster that a device started with, and the later entries and group key in its store. Entries
- * stay on flash; the heap holds a bit for each, and the most recently used members.
+ * stay on flash, in order of arrival; the heap holds the most recently used members.
  */
 public final class StoredRosterLog implements RosterLog {
+  /** By a row number that grows with each entry. */
   public static final Table ENTRIES = new Table(2, "roster_update");
+
   static final Table STATE = new Table(8, "roster_state");
 
   private static final byte[] GROUP_KEY_ROW = {1};
-
-  /** Precedes {@link Revocations#getId}, in the key of a withdrawal from another branch. */
-  private static final byte FORKED_REVOCATION_PREFIX = 3;
-
   private static final int MAX_CACHED_MEMBERS = 4_096;
 
   private final RosterLog base;
-  private final int baseVersion;
+  private final int baseCount;
   private final Transaction transaction;
   private final Roster roster;
-
-  /** By version, less {@link #baseVersion}. Entries may arrive out of order. */
-  private final BitSet storedVersions = new BitSet();
-
-  /** The subset of {@link #storedVersions} that revokes or replaces handsets. */
-  private final BitSet storedWithdrawals = new BitSet();
-
   private final Map<Integer, Member> cachedMembers = new LinkedHashMap<>(2, 0.75f, true);
 
-  /** By version: the restored entries for which the store has no space. */
+  /** By row number: the restored entries for which the store has no space. */
   private final Map<Integer, byte[]> unsavedRows = new LinkedHashMap<>();
 
+  /** By position, less {@link #baseCount}. */
+  private int[] rowNumbers = new int[0];
+
+  private int storedCount;
+  private int lastRowNumber;
   private @Nullable GroupKey groupKey;
-  private int version;
   private int revocationVersion;
 
   StoredRosterLog(Roster baseRoster, Transaction transaction) {
     this.transaction = transaction;
     base = baseRoster.getLog();
-    baseVersion = base.getVersion();
-    version = baseVersion;
+    baseCount = base.getEntryCount();
     roster = new Roster(baseRoster, this);
     transaction
         .getCommitted()
-        .scan(ENTRIES, (key, row) -> indexMember(RosterEntry.decode(row).getMember()));
-    indexRevocationsAfter(baseVersion);
-    scanForkedEntries(roster.getRevocations()::addForkedEntry);
+        .scan(
+            ENTRIES,
+            (key, row) -> {
+              RosterEntry entry = RosterEntry.decode(row);
+              lastRowNumber = new ByteReader(key).readInt();
+              if (!baseRoster.containsEntry(entry)) {
+                appendPosition(entry.getMember());
+                roster.getState().addEntry(entry.getMember(), entry.getId());
+              }
+            });
+    roster.getState().applyEntries();
     groupKey = base.findGroupKey();
     GroupKey storedKey = findStoredGroupKey();
     if (storedKey != null && isNewer(storedKey)) {
@@ -82,76 +78,66 @@ public final class StoredRosterLog implements RosterLog {
   }
 
   @Override
-  public int getVersion() {
-    return version;
+  public int getEntryCount() {
+    return baseCount + storedCount;
   }
 
   @Override
-  public RosterEntry getEntry(int entryVersion) {
-    if (entryVersion <= baseVersion) {
-      return base.getEntry(entryVersion);
+  public RosterEntry readEntry(int position) {
+    if (position < baseCount) {
+      return base.readEntry(position);
     }
+    int rowNumber = rowNumbers[position - baseCount];
     byte[] row =
-        unsavedRows.containsKey(entryVersion)
-            ? unsavedRows.get(entryVersion)
-            : transaction.get(ENTRIES, encodeKey(entryVersion));
+        unsavedRows.containsKey(rowNumber)
+            ? unsavedRows.get(rowNumber)
+            : transaction.get(ENTRIES, encodeKey(rowNumber));
     if (row == null) {
-      throw new IllegalStateException("the store has no roster entry " + entryVersion);
+      throw new IllegalStateException("the store has no roster entry in row " + rowNumber);
     }
     return RosterEntry.decode(row);
   }
 
   @Override
-  public Member getMember(int entryVersion) {
-    if (entryVersion <= baseVersion) {
-      return base.getMember(entryVersion);
+  public Member readMember(int position) {
+    if (position < baseCount) {
+      return base.readMember(position);
     }
-    Member member = cachedMembers.get(entryVersion);
+    Member member = cachedMembers.get(position);
     if (member == null) {
-      member = getEntry(entryVersion).getMember();
-      cacheMember(member);
+      member = readEntry(position).getMember();
+      cacheMember(position, member);
     }
     return member;
   }
 
   @Override
-  public PublicKeys getKeys(int entryVersion) {
-    return entryVersion <= baseVersion
-        ? base.getKeys(entryVersion)
-        : getEntry(entryVersion).getKeys();
+  public PublicKeys readKeys(int position) {
+    return position < baseCount ? base.readKeys(position) : readEntry(position).getKeys();
   }
 
   Roster getRoster() {
     return roster;
   }
 
-  /** Returns the version of the latest revocation that only the store has, or 0. */
+  /** Returns the version of the programme's latest revocation that only the store has, or 0. */
   int getRevocationVersion() {
     return revocationVersion;
   }
 
-  /** Passes the committed entries of this branch, and then of others, to {@code visitor}. */
   void scanCommittedEntries(Consumer<RosterEntry> visitor) {
     transaction.getCommitted().scan(ENTRIES, (key, row) -> visitor.accept(RosterEntry.decode(row)));
-    scanForkedEntries(visitor);
   }
 
-  /** Adds an {@code entry} of any branch, which joins the next commit if {@code hasSpace}. */
+  /** Adds a new {@code entry}, which joins the next commit if {@code hasSpace}. */
   void restoreEntry(RosterEntry entry, boolean hasSpace) {
-    int entryVersion = entry.getMember().version();
-    if (hasEntry(entryVersion)) {
-      if (hasSpace) {
-        transaction.writeDeferred(STATE, encodeForkedKey(entry), entry.getEncoded());
-      }
-      roster.getRevocations().addForkedEntry(entry);
-      return;
-    }
     if (hasSpace) {
-      transaction.writeDeferred(ENTRIES, encodeKey(entryVersion), entry.getEncoded());
+      transaction.writeDeferred(ENTRIES, encodeKey(++lastRowNumber), entry.getEncoded());
     } else {
-      unsavedRows.put(entryVersion, entry.getEncoded());
+      unsavedRows.put(++lastRowNumber, entry.getEncoded());
     }
-    indexEntry(entry);
+    appendPosition(entry.getMember());
+    roster.addEntry(entry);
   }
 
   boolean hasUnsavedEntries() {
@@ -175,86 +161,11 @@ public final class StoredRosterLog implements RosterLog {
     }
   }
 
-  boolean hasEntry(int entryVersion) {
-    return entryVersion <= version || storedVersions.get(entryVersion - baseVersion);
-  }
-
-  /** Returns the versions of the entries that follow a missing one. */
-  IntStream listDetachedVersions() {
-    return storedVersions.length() + baseVersion <= version + 1
-        ? IntStream.empty()
-        : storedVersions.stream()
-            .map(offset -> offset + baseVersion)
-            .filter(stored -> stored > version);
-  }
-
-  /** Returns the latest entries of the devices and facilities that follow a missing index. */
-  List<Member> listDetachedMembers() {
-    return listDetachedVersions()
-        .map(detached -> getMember(detached).index())
-        .filter(index -> index >= roster.getMembers().size())
-        .distinct()
-        .sorted()
-        .mapToObj(roster::findMember)
-        .filter(Objects::nonNull)
-        .collect(Collectors.toList());
-  }
-
-  /** Returns whether the log has a different entry at the version of {@code entry}. */
-  boolean hasOtherEntry(RosterEntry entry) {
-    int entryVersion = entry.getMember().version();
-    return hasEntry(entryVersion) && !getEntry(entryVersion).isSameChange(entry);
-  }
-
-  void requireSameProgram(RosterLog other) {
-    if (!Arrays.equals(other.getProgramKeys().signingKey(), getProgramKeys().signingKey())) {
-      throw new RequestRejectedException(Reason.INVALID, "the roster belongs to another programme");
-    }
-  }
-
-  void requireSameEntries(RosterLog other, int firstVersion, int entryCount) {
-    int lastVersion = Math.min(other.getVersion(), firstVersion + entryCount - 1);
-    for (int entryVersion = firstVersion; entryVersion <= lastVersion; entryVersion++) {
-      if (hasEntry(entryVersion)
-          && !getEntry(entryVersion).isSameChange(other.getEntry(entryVersion))) {
-        throw new RequestRejectedException(
-            Reason.CONFLICT,
-            String.format(
-                Locale.ROOT,
-                "the rosters have forked: version %d is a change to '%s' in this roster, and another change, to '%s', on the device. "
-                    + "Restore the roster.bin from which the device got its changes, and repeat yours there. "
-                    + "If it is lost, restore an earlier one, and push its programme directory to get the device's changes; see 'Managing a programme' in docs/deployment.md",
-                entryVersion,
-                other.getMember(entryVersion).enrolment().deviceId(),
-                getMember(entryVersion).enrolment().deviceId()));
-      }
-    }
-  }
-
-  void saveEntry(RosterEntry entry) {
-    transaction.put(ENTRIES, encodeKey(entry.getMember().version()), entry.getEncoded());
-    indexEntry(entry);
-  }
-
-  private void indexEntry(RosterEntry entry) {
-    int previousVersion = version;
-    indexMember(entry.getMember());
-    indexRevocationsAfter(previousVersion);
-  }
-
-  /**
-   * Returns whether {@code entry}, whose version is stored, is a new withdrawal of another branch.
-   */
-  boolean isNewForkedRevocation(RosterEntry entry) {
-    Member member = entry.getMember();
-    return member.isWithdrawal()
-        && !roster.getRevocations().containsHandset(member, entry.getKeys())
-        && (member.version() <= version || !getEntry(member.version()).isSameChange(entry));
-  }
-
-  void saveForkedRevocation(RosterEntry entry) {
-    transaction.put(STATE, encodeForkedKey(entry), entry.getEncoded());
-    roster.getRevocations().addForkedEntry(entry);
+  /** Stores a new {@code entry}; see {@link Roster#addEntry} for the result. */
+  List<Integer> saveEntry(RosterEntry entry) {
+    transaction.put(ENTRIES, encodeKey(++lastRowNumber), entry.getEncoded());
+    appendPosition(entry.getMember());
+    return roster.addEntry(entry);
   }
 
   boolean isNewer(GroupKey candidate) {
@@ -279,56 +190,26 @@ public final class StoredRosterLog implements RosterLog {
     groupKey = newer;
   }
 
-  private void indexMember(Member member) {
-    if (hasEntry(member.version())) {
-      return;
+  /** Gives the next position to the row {@link #lastRowNumber}. */
+  private void appendPosition(Member member) {
+    if (storedCount == rowNumbers.length) {
+      rowNumbers = Arrays.copyOf(rowNumbers, storedCount + storedCount / 2 + 4);
     }
-    storedVersions.set(member.version() - baseVersion);
-    if (member.revoked()) {
+    cacheMember(getEntryCount(), member);
+    rowNumbers[storedCount++] = lastRowNumber;
+    if (member.revoked() && !member.isDelegated()) {
       revocationVersion = Math.max(revocationVersion, member.version());
     }
-    storedWithdrawals.set(member.version() - baseVersion, member.isWithdrawal());
-    cacheMember(member);
-    roster.addMember(member);
-    while (hasEntry(version + 1)) {
-      roster.addToVillage(getMember(++version));
-    }
   }
 
-  /** Omits detached entries, so that equal versions of one branch have equal digests. */
-  private void indexRevocationsAfter(int previousVersion) {
-    for (int entryVersion = previousVersion + 1; entryVersion <= version; entryVersion++) {
-      if (storedWithdrawals.get(entryVersion - baseVersion)) {
-        roster.getRevocations().addLogEntry(getMember(entryVersion));
-      }
-    }
-  }
-
-  private void cacheMember(Member member) {
-    cachedMembers.put(member.version(), member);
+  private void cacheMember(int position, Member member) {
+    cachedMembers.put(position, member);
     if (cachedMembers.size() > MAX_CACHED_MEMBERS) {
       cachedMembers.remove(cachedMembers.keySet().iterator().next());
     }
   }
 
-  private void scanForkedEntries(Consumer<RosterEntry> visitor) {
-    transaction
-        .getCommitted()
-        .scan(
-            STATE,
-            (key, value) -> {
-              if (key[0] == FORKED_REVOCATION_PREFIX) {
-                visitor.accept(RosterEntry.decode(value));
-              }
-            });
-  }
-
-  private static byte[] encodeForkedKey(RosterEntry entry) {
-    ByteWriter key = new ByteWriter().writeByte(FORKED_REVOCATION_PREFIX);
-    return key.writeLong(Revocations.getId(entry.getMember(), entry.getKeys())).toByteArray();
-  }
-
-  private static byte[] encodeKey(int entryVersion) {
-    return new ByteWriter(Integer.BYTES).writeInt(entryVersion).toByteArray();
+  private static byte[] encodeKey(int rowNumber) {
+    return new ByteWriter(Integer.BYTES).writeInt(rowNumber).toByteArray();
   }
 }

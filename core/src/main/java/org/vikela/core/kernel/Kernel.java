@@ -14,6 +14,7 @@ import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.Reading;
 import org.vikela.core.platform.ReceiptObserver;
 import org.vikela.core.platform.StoreReader;
+import org.vikela.core.platform.TaskRunner;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.wire.ByteReader;
 
@@ -172,6 +173,10 @@ public final class Kernel {
   /** Returns the source for keys, secrets and nonces. */
   public Entropy getEntropy() {
     return platform.entropy();
+  }
+
+  public TaskRunner getTaskRunner() {
+    return platform.taskRunner();
   }
 
   public ReceiptObserver getReceiptObserver() {

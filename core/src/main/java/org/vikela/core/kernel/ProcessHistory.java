@@ -1,7 +1,10 @@
 package org.vikela.core.kernel;
 
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.vikela.core.platform.StoreKey;
 
 /**
  * What a device has done since its start or its latest fence. It is never stored, so a restore
@@ -10,6 +13,7 @@ import java.util.TreeSet;
 public final class ProcessHistory {
   private final Set<Long> epochs = new TreeSet<>();
   private final Set<Long> unreadCopyIds = new TreeSet<>();
+  private final Map<StoreKey, byte[]> unsavedRows = new TreeMap<>();
 
   /** Returns whether a commit since the start or the latest fence had {@code epoch}. */
   public boolean containsEpoch(long epoch) {
@@ -21,6 +25,11 @@ public final class ProcessHistory {
     return unreadCopyIds;
   }
 
+  /** Returns the mutable map of the catalog's rows that wait for space on a full disk. */
+  public Map<StoreKey, byte[]> getUnsavedRows() {
+    return unsavedRows;
+  }
+
   void addEpoch(long epoch) {
     epochs.add(epoch);
   }
@@ -28,5 +37,6 @@ public final class ProcessHistory {
   void clear() {
     epochs.clear();
     unreadCopyIds.clear();
+    unsavedRows.clear();
   }
 }

@@ -1,24 +1,20 @@
 package org.vikela.core.kernel;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
-/** A device's timers. They are soft state; each expiry costs the host a step, so use few. */
+/**
+ * A device's timers. They are soft state; each expiry costs the host a step, so use few. Scheduling
+ * takes logarithmic time.
+ */
 public final class Timers {
-  private static final int INITIAL_CAPACITY = 16;
   private static final int NOT_PENDING = -1;
 
   private final DeviceClock clock;
 
-  /** In no order. A device has few timers and moves them often, so a scan beats a tree. */
+  /** A binary heap: the earliest timer first, and of equal ones the first that was created. */
   private final List<Timer> pending = new ArrayList<>();
 
-  /** The due time of each pending timer. */
-  private long[] dueTimesMicros = new long[INITIAL_CAPACITY];
-
-  private long nextDueMicros = Long.MAX_VALUE;
   private long nextId;
   private long ageGranularityMicros = 1;
   private long coalescingMicros;
@@ -56,7 +52,7 @@ public final class Timers {
   /** Runs the timers that are due, including those that they schedule for now. */
   public void runDueTimers() {
     while (getNextDueMicros() <= clock.getMonotonicMicros()) {
-      Timer timer = findNextTimer();
+      Timer timer = pending.get(0);
       timer.cancel();
       timer.action.run();
     }
@@ -67,7 +63,7 @@ public final class Timers {
     for (Timer timer : new ArrayList<>(pending)) {
       if (timer.isRadioTimer
           && timer.isScheduled()
-          && dueTimesMicros[timer.index] <= clock.getMonotonicMicros()) {
+          && timer.dueMicros <= clock.getMonotonicMicros()) {
         timer.cancel();
         timer.action.run();
       }
@@ -75,60 +71,54 @@ public final class Timers {
   }
 
   public long getNextDueMicros() {
-    return nextDueMicros;
+    return pending.isEmpty() ? Long.MAX_VALUE : pending.get(0).dueMicros;
   }
 
   /** Returns when the next step is due if only radio timers run before {@code heldUntilMicros}. */
   public long getNextStepMicros(long heldUntilMicros) {
-    if (heldUntilMicros <= nextDueMicros) {
-      return nextDueMicros;
+    if (heldUntilMicros <= getNextDueMicros()) {
+      return getNextDueMicros();
     }
     long stepMicros = heldUntilMicros;
     for (Timer timer : pending) {
       if (timer.isRadioTimer) {
-        stepMicros = Math.min(stepMicros, dueTimesMicros[timer.index]);
+        stepMicros = Math.min(stepMicros, timer.dueMicros);
       }
     }
     return stepMicros;
   }
 
-  /** Returns the earliest timer; of equal ones, the first that was created. */
-  private Timer findNextTimer() {
-    Timer next = null;
-    for (int index = 0; index < pending.size(); index++) {
-      if (dueTimesMicros[index] == nextDueMicros
-          && (next == null || pending.get(index).id < next.id)) {
-        next = pending.get(index);
-      }
+  /** Moves {@code timer} from {@code startIndex}, which is vacant, to its position in the heap. */
+  private void siftTimer(Timer timer, int startIndex) {
+    int index = startIndex;
+    while (index > 0 && timer.precedes(pending.get((index - 1) / 2))) {
+      storeTimer(pending.get((index - 1) / 2), index);
+      index = (index - 1) / 2;
     }
-    return Objects.requireNonNull(next);
+    for (int child = 2 * index + 1; child < pending.size(); child = 2 * index + 1) {
+      if (child + 1 < pending.size() && pending.get(child + 1).precedes(pending.get(child))) {
+        child++;
+      }
+      if (!pending.get(child).precedes(timer)) {
+        break;
+      }
+      storeTimer(pending.get(child), index);
+      index = child;
+    }
+    storeTimer(timer, index);
   }
 
-  private void addTimer(Timer timer, long dueMicros) {
-    timer.index = pending.size();
-    pending.add(timer);
-    if (timer.index == dueTimesMicros.length) {
-      dueTimesMicros = Arrays.copyOf(dueTimesMicros, timer.index * 2);
-    }
-    dueTimesMicros[timer.index] = dueMicros;
-    nextDueMicros = Math.min(nextDueMicros, dueMicros);
+  private void storeTimer(Timer timer, int index) {
+    pending.set(index, timer);
+    timer.index = index;
   }
 
   private void removeTimer(Timer timer) {
-    boolean wasNext = dueTimesMicros[timer.index] == nextDueMicros;
-    int lastIndex = pending.size() - 1;
-    Timer last = pending.get(lastIndex);
-    last.index = timer.index;
-    pending.set(last.index, last);
-    dueTimesMicros[last.index] = dueTimesMicros[lastIndex];
-    pending.remove(lastIndex);
-    timer.index = NOT_PENDING;
-    if (wasNext) {
-      nextDueMicros = Long.MAX_VALUE;
-      for (int index = 0; index < lastIndex; index++) {
-        nextDueMicros = Math.min(nextDueMicros, dueTimesMicros[index]);
-      }
+    Timer last = pending.remove(pending.size() - 1);
+    if (timer.index < pending.size()) {
+      siftTimer(last, timer.index);
     }
+    timer.index = NOT_PENDING;
   }
 
   /** A reusable one-shot timer. Scheduling it replaces its previous due time. */
@@ -136,6 +126,7 @@ public final class Timers {
     private final long id;
     private final Runnable action;
     private int index = NOT_PENDING;
+    private long dueMicros;
     private boolean isRadioTimer;
 
     private Timer(long id, Runnable action) {
@@ -144,10 +135,20 @@ public final class Timers {
     }
 
     public void scheduleAt(long monotonicMicros) {
-      cancel();
-      if (monotonicMicros != Long.MAX_VALUE) {
-        addTimer(this, Math.max(clock.getMonotonicMicros(), monotonicMicros));
+      if (monotonicMicros == Long.MAX_VALUE) {
+        cancel();
+        return;
       }
+      dueMicros = Math.max(clock.getMonotonicMicros(), monotonicMicros);
+      if (!isScheduled()) {
+        index = pending.size();
+        pending.add(this);
+      }
+      siftTimer(this, index);
+    }
+
+    private boolean precedes(Timer other) {
+      return dueMicros != other.dueMicros ? dueMicros < other.dueMicros : id < other.id;
     }
 
     /** With a {@code delayMicros} of 0, the action runs after the current step's events. */

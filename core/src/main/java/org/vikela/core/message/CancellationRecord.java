@@ -13,7 +13,7 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * The ids of the latest cancelled notes. They are in the commit counter, because a restored store
- * may have those notes as saved (journal/restore-sends-cancelled-note.md).
+ * may have those notes as saved (journal/bugs/restore-sends-cancelled-note.md).
  */
 final class CancellationRecord {
   private static final int MAX_IDS = 128;

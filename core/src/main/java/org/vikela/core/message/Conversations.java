@@ -56,13 +56,16 @@ public final class Conversations {
   private final InboxLog inbox;
   private final OutboxLog outbox;
   private final SharedReplies sharedReplies;
+  private final OnwardParties onwardParties;
 
   Conversations(
       Transaction transaction,
       Membership membership,
       InboxLog inbox,
       OutboxLog outbox,
-      SharedReplies sharedReplies) {
+      SharedReplies sharedReplies,
+      OnwardParties onwardParties) {
+    this.onwardParties = onwardParties;
     this.transaction = transaction;
     this.membership = membership;
     this.inbox = inbox;
@@ -83,10 +86,18 @@ public final class Conversations {
     if (key == null) {
       return List.of();
     }
-    Key rootKey = findKey(key.rootId);
-    Set<Key> keys = new HashSet<>();
-    List<NoteRef> notes = rootKey == null ? List.of() : listJoinedNotes(rootKey, keys);
-    return keys.contains(key) ? notes : listJoinedNotes(key, new HashSet<>());
+    // The destination of an onward note lacks the first note, so its conversation starts there.
+    List<Long> firstIds = new ArrayList<>(List.of(key.rootId));
+    firstIds.addAll(onwardParties.received().listNoteIds(key.rootId));
+    for (long firstId : firstIds) {
+      Key firstKey = findKey(firstId);
+      Set<Key> keys = new HashSet<>();
+      List<NoteRef> notes = firstKey == null ? List.of() : listJoinedNotes(firstKey, keys);
+      if (keys.contains(key)) {
+        return notes;
+      }
+    }
+    return listJoinedNotes(key, new HashSet<>());
   }
 
   /**
@@ -118,6 +129,9 @@ public final class Conversations {
   private List<Integer> listOnwardRecipients(NoteRef note) {
     Long noteId = note.incoming() ? inbox.findMessageId(note.index()) : null;
     List<Integer> recipients = new ArrayList<>();
+    onwardParties
+        .listAddresses(note)
+        .forEach(address -> recipients.addAll(membership.listRecipients(address)));
     if (noteId != null) {
       sharedReplies
           .listDestinations(noteId)

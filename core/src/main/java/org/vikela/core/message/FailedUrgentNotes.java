@@ -18,7 +18,7 @@ final class FailedUrgentNotes {
   private static final Table TABLE = new Table(1051, "failed_urgent_note");
 
   /** How long after the end of its time to live a note is counted. */
-  private static final long PERIOD_MICROS = 30 * Micros.DAY;
+  static final long PERIOD_MICROS = 30 * Micros.DAY;
 
   private final Transaction transaction;
   private final OutboxLog log;

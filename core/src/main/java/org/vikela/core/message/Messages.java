@@ -1,9 +1,13 @@
 package org.vikela.core.message;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.advice.Advisor;
 import org.vikela.core.app.FormArchive;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.identity.Member;
@@ -15,29 +19,34 @@ import org.vikela.core.message.api.ContentMatch;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.MemberReply;
 import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.NoteOrigin;
 import org.vikela.core.message.api.NoteRef;
 import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Onward;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxSummary;
 import org.vikela.core.message.api.QueueStatistics;
 import org.vikela.core.message.api.ReceiptDelay;
+import org.vikela.core.message.api.ReferralTally;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.exchange.MessageProtocol;
 import org.vikela.core.message.inbox.DeletionGuard;
+import org.vikela.core.message.inbox.InboxLog;
+import org.vikela.core.message.inbox.OriginProof;
+import org.vikela.core.message.inbox.ReceivedOnwardNotes;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.message.relay.Relay;
+import org.vikela.core.narrowband.GatewayStatus;
 import org.vikela.core.routing.Routing;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Sessions;
+import org.vikela.core.uplink.Uplinks;
 
 /** The app's interface to notes. */
 public final class Messages {
   public static final List<Parameter> PARAMETERS = List.of(OutboxLog.OVERDUE_SECONDS);
-
-  /** Bounds the inbox notes that {@link #findReplyFacility} reads. */
-  private static final int MAX_FOLLOW_UP_DEPTH = 8;
 
   private final MessageProtocol protocol;
   private final Membership membership;
@@ -54,30 +63,46 @@ public final class Messages {
   private final CancellationRecord cancellations;
   private final SentCorrections corrections;
   private final DeletionGuard deletionGuard;
+  private final SentStatuses statuses;
+  private final OnwardParties onwardParties;
+  private final OnwardReferrals onward;
+  private final OnwardUpdater onwardUpdater;
+  private final ReplyAddresses replyAddresses;
+  private final ReferralCounter referrals;
 
   /** {@code hasReplyDraft} tests the id of a received note, which retention then spares. */
   public Messages(
       Kernel kernel,
       Membership membership,
       Sessions sessions,
+      Uplinks uplinks,
       Discovery discovery,
       Routing routing,
+      Advisor advisor,
       FormArchive forms,
       LongPredicate hasReplyDraft) {
     this.membership = membership;
     relay = Relay.load(kernel, membership, forms, routing.isPriorityInherited());
     cancellations = new CancellationRecord(kernel);
     List<Long> cancelledIds = cancellations.repeatCancellations(relay.outbox(), relay.buffer());
-    protocol = new MessageProtocol(kernel, membership, sessions, discovery, routing, relay);
+    protocol =
+        new MessageProtocol(kernel, membership, sessions, uplinks, discovery, routing, relay);
     sessions.register(Channel.MESSAGE, protocol);
     sessions.register(Channel.ATTACHMENT, protocol::openAttachmentChannel);
     outboxLog = relay.outbox().getLog();
     corrections = new SentCorrections(kernel.getTransaction(), membership, outboxLog);
+    statuses = new SentStatuses(membership, outboxLog, relay.statusReceiver());
+    referrals = new ReferralCounter(kernel, outboxLog, relay.statusReceiver(), corrections);
     outboxMeter = new OutboxMeter(kernel, membership, relay.buffer(), outboxLog, corrections);
     receiptDelays = new ReceiptDelays(kernel.getTransaction(), outboxLog);
     handovers =
         new Handovers(
-            membership, relay.ownCopies(), relay.buffer().getTakers(), protocol.getHandovers());
+            membership,
+            relay.ownCopies(),
+            relay.buffer().getTakers(),
+            protocol,
+            corrections,
+            advisor);
     exporter =
         new NoteExporter(
             kernel,
@@ -87,32 +112,39 @@ public final class Messages {
             relay.ownCopies(),
             protocol.getHandovers());
     importer = new NoteImporter(kernel, membership, relay);
+    InboxLog inboxLog = getInboxLog();
+    onwardParties =
+        new OnwardParties(
+            membership,
+            inboxLog,
+            outboxLog,
+            relay.statusReceiver(),
+            new ReceivedOnwardNotes(kernel.getTransaction(), membership, inboxLog));
+    // This follows the listener of ReceivedOnwardNotes, whose facts it reads.
+    inboxLog.addAppendListener(relay.statusSender()::announceOnwardNote);
+    replyAddresses = new ReplyAddresses(membership, inboxLog, outboxLog, onwardParties);
+    onward = new OnwardReferrals(membership, relay, this);
+    onwardUpdater = new OnwardUpdater(kernel, membership, relay, this);
     conversations =
         new Conversations(
             kernel.getTransaction(),
             membership,
-            relay.inbox().getLog(),
+            inboxLog,
             outboxLog,
-            relay.shared().replies());
-    relay
-        .inbox()
-        .getLog()
-        .addAppendListener(
-            note ->
-                conversations.addNote(
-                    new NoteRef(true, note.index()), note.messageId(), note.content()));
-    answeredMarks =
-        new AnsweredMarks(membership, relay.inbox().getLog(), outboxLog, this::findReplyFacility);
-    cancelledIds.forEach(answeredMarks::onNoteRecalled);
+            relay.shared().replies(),
+            onwardParties);
+    inboxLog.addAppendListener(
+        note ->
+            conversations.addNote(
+                new NoteRef(true, note.index()), note.messageId(), note.content()));
+    answeredMarks = new AnsweredMarks(membership, inboxLog, outboxLog, this::findReplyFacility);
+    cancelledIds.forEach(this::onNoteRecalled);
     sentNoteEraser =
         new SentNoteEraser(
             kernel.getTransaction(), relay, conversations, membership.getSelf().index());
-    relay
-        .inbox()
-        .getLog()
-        .addDeletionListener(
-            entry -> conversations.packNote(Objects.requireNonNull(entry.messageId())));
-    deletionGuard = new DeletionGuard(kernel, relay.inbox().getLog(), relay.attachments());
+    inboxLog.addDeletionListener(
+        entry -> conversations.packNote(Objects.requireNonNull(entry.messageId())));
+    deletionGuard = new DeletionGuard(kernel, inboxLog, relay.attachments());
     LongPredicate isNoteSpared =
         index ->
             deletionGuard.isRepairAwaited(index)
@@ -122,7 +154,7 @@ public final class Messages {
         kernel,
         membership,
         sessions,
-        relay.inbox().getLog().getRetainedLog(relay.attachments()::getSettledMicros, isNoteSpared));
+        inboxLog.getRetainedLog(relay.attachments()::getSettledMicros, isNoteSpared));
     Retention.startSweeping(kernel, membership, sessions, sentNoteEraser);
   }
 
@@ -141,18 +173,25 @@ public final class Messages {
    * the request may have another extension.
    */
   public OutboxEntry send(NoteRequest request, long extensionMicros) {
+    return saveNote(onward.completeResend(request), extensionMicros, conversations::requireRootId);
+  }
+
+  /** Saves a reply to an onward note of {@code referralId}, which a colleague may have sent. */
+  OutboxEntry sendOnwardUpdate(NoteRequest request, long referralId) {
+    return saveNote(request, 0, onwardId -> conversations.requireRootId(referralId));
+  }
+
+  private OutboxEntry saveNote(
+      NoteRequest request, long extensionMicros, LongUnaryOperator rootFinder) {
     long previousEntryCount = outboxLog.getEntryCount();
     String key = request.idempotencyKey();
-    NoteRequest completed =
-        corrections.completeRequest(request, key == null ? null : findFirstAnswer(key));
+    OutboxEntry firstAnswer = key == null ? null : findFirstAnswer(key);
+    NoteRequest completed = corrections.completeRequest(request, firstAnswer);
+    if (firstAnswer == null) {
+      requireSameParties(completed);
+    }
     OutboxEntry entry =
-        relay
-            .outbox()
-            .send(
-                completed,
-                extensionMicros,
-                conversations::requireRootId,
-                answeredMarks::isCorrespondent);
+        relay.outbox().send(completed, extensionMicros, rootFinder, answeredMarks::isCorrespondent);
     if (entry.index() > previousEntryCount) {
       corrections.addNote(entry.messageId(), completed.correctedIds());
     }
@@ -160,11 +199,31 @@ public final class Messages {
     if (content != null && content.inReplyTo() != null) {
       if (!content.retraction() && entry.index() > previousEntryCount) {
         answeredMarks.onReplySaved(entry, content.inReplyTo());
+        onward.recordNote(entry, content);
+        protocol.expediteReply(entry.destination().index(), content.inReplyTo());
       }
       conversations.addNote(new NoteRef(false, entry.index()), entry.messageId(), content);
       relay.shared().replies().shareReply(entry, content);
     }
     return entry;
+  }
+
+  /**
+   * An id that two laptops gave to two workers stays with only one, who must not get the other's.
+   */
+  private void requireSameParties(NoteRequest request) {
+    List<Long> ids = new ArrayList<>(request.correctedIds());
+    Optional.ofNullable(request.inReplyTo()).ifPresent(ids::add);
+    Optional.ofNullable(request.resendOf()).ifPresent(ids::add);
+    for (long id : ids) {
+      OutboxEntry sent = outboxLog.findEntry(id);
+      InboxEntry received = sent == null ? getInboxLog().findEntryById(id) : null;
+      Member party =
+          sent != null ? sent.destination() : received == null ? null : received.sender();
+      if (party != null && party.enrolment().deviceId().equals(request.destination())) {
+        membership.getIdClaims().requireSameOwner(party);
+      }
+    }
   }
 
   /** Returns the ids of the members' replies to the facility note with {@code messageId}. */
@@ -200,7 +259,34 @@ public final class Messages {
 
   public NoteRecalls getRecalls() {
     return new NoteRecalls(
-        relay.outbox(), relay.shared().replies(), answeredMarks, cancellations, this::send);
+        relay.outbox(), relay.shared().replies(), this::onNoteRecalled, cancellations, this::send);
+  }
+
+  private void onNoteRecalled(long messageId) {
+    answeredMarks.onNoteRecalled(messageId);
+    onwardUpdater.onNoteRecalled(messageId);
+  }
+
+  InboxLog getInboxLog() {
+    return relay.inbox().getLog();
+  }
+
+  OnwardReferrals getOnward() {
+    return onward;
+  }
+
+  /** Returns who first wrote {@code content}, if it is a referral that was sent onward. */
+  public @Nullable NoteOrigin findOrigin(NoteContent content) {
+    return OriginProof.findOrigin(membership, content);
+  }
+
+  /** Returns the last warning that the received onward note with {@code messageId} has had. */
+  public Onward.@Nullable Kind findOriginWarning(long messageId) {
+    return onwardParties.received().findWarning(messageId);
+  }
+
+  public SentStatuses getStatuses() {
+    return statuses;
   }
 
   public SentCorrections getCorrections() {
@@ -229,7 +315,7 @@ public final class Messages {
 
   /** Returns the answer that the first request with {@code idempotencyKey} got. */
   public @Nullable OutboxEntry findFirstAnswer(String idempotencyKey) {
-    return relay.outbox().findFirstAnswer(idempotencyKey);
+    return outboxLog.findFirstAnswer(idempotencyKey);
   }
 
   /** Returns whether a sent note was deleted while one of its attachments had no receipt. */
@@ -268,32 +354,9 @@ public final class Messages {
     return relay.outbox().getFacilities().isLossSuspected(entry);
   }
 
-  /**
-   * Returns the facility to which this device sent the note that {@code entry} answers, directly or
-   * through other received notes.
-   */
+  /** Returns the facility for which the sender of {@code entry} wrote it. */
   public @Nullable Member findReplyFacility(InboxEntry entry) {
-    OutboxEntry answered =
-        entry.message() == null ? null : findAnsweredNote(entry.message().content(), 0);
-    return answered != null
-            && answered.destination().isFacility()
-            && !answered.destination().revoked()
-        ? answered.destination()
-        : null;
-  }
-
-  /** Returns the nearest sent note that {@code reply} follows, or else its conversation's first. */
-  private @Nullable OutboxEntry findAnsweredNote(NoteContent reply, int depth) {
-    Long answeredId = reply.inReplyTo();
-    OutboxEntry sent = answeredId == null ? null : findOutboxEntry(answeredId);
-    if (answeredId == null || sent != null) {
-      return sent;
-    }
-    InboxEntry received =
-        depth < MAX_FOLLOW_UP_DEPTH ? relay.inbox().getLog().findEntryById(answeredId) : null;
-    return received != null && received.message() != null
-        ? findAnsweredNote(received.message().content(), depth + 1)
-        : findOutboxEntry(Objects.requireNonNullElse(reply.rootId(), answeredId));
+    return replyAddresses.findFacility(entry);
   }
 
   /**
@@ -315,7 +378,7 @@ public final class Messages {
 
   /** Returns up to {@code limit} entries with an index above {@code afterIndex}, oldest first. */
   public List<InboxEntry> readInbox(long afterIndex, int limit) {
-    return relay.inbox().getLog().readEntries(afterIndex, limit);
+    return getInboxLog().readEntries(afterIndex, limit);
   }
 
   /** Returns the overdue notes among the {@code limit} indexes after {@code afterIndex}. */
@@ -332,11 +395,11 @@ public final class Messages {
    * Returns this device's epoch when it appended inbox entry {@code index}, or 0 if there is none.
    */
   public long findInboxEpoch(long index) {
-    return relay.inbox().getLog().findEpoch(index);
+    return getInboxLog().findEpoch(index);
   }
 
   public ReceivedNotes getInbox() {
-    return new ReceivedNotes(relay.inbox().getLog(), deletionGuard);
+    return new ReceivedNotes(getInboxLog(), deletionGuard, onward);
   }
 
   /**
@@ -361,9 +424,19 @@ public final class Messages {
     return relay.buffer().evictFragments();
   }
 
-  /** Takes time linear in the number of stored copies. */
+  /** Takes time linear in the number of stored copies and of recent referrals. */
   public OutboxSummary summarizeOutbox() {
-    return outboxMeter.summarizeOutbox();
+    return outboxMeter.summarizeOutbox(referrals.countReferrals().unseenCount());
+  }
+
+  /** Returns null until enough calls have examined a large outbox. */
+  public @Nullable ReferralTally findReferralTally() {
+    return referrals.countReferrals().tally();
+  }
+
+  /** Returns each narrowband modem with the health and queue of its links. */
+  public List<GatewayStatus> listGatewayStatuses() {
+    return protocol.listGatewayStatuses();
   }
 
   /** Returns the queue sizes in constant time. */
@@ -372,7 +445,7 @@ public final class Messages {
     return new QueueStatistics(
         outboxLog.getEntryCount(),
         buffer.getOwnCount() - buffer.getPlaceholderCount(),
-        relay.inbox().getLog().getEntryCount(),
+        getInboxLog().getEntryCount(),
         relay.inbox().getHeldBackCount(),
         buffer.getRelayedCount(),
         buffer.getUrgentCount(),

@@ -222,7 +222,7 @@ public final class NoteExporter {
   private List<RosterEntry> listEntries(int destination, List<Copy> notes) {
     Roster roster = membership.getRoster();
     List<RosterEntry> entries = new ArrayList<>();
-    entries.add(roster.getLog().getEntry(membership.getSelf().version()));
+    entries.add(membership.listOwnEntries().get(0));
     if (membership.findFacility(destination) != null) {
       int oldestGeneration =
           Collections.min(
@@ -241,7 +241,7 @@ public final class NoteExporter {
         }
       }
     }
-    return entries;
+    return roster.addProofs(entries);
   }
 
   /**

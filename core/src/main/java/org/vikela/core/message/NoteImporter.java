@@ -142,7 +142,7 @@ public final class NoteImporter {
 
   private NoteFileManifest acceptManifest(byte[] content) {
     NoteFileManifest manifest = NoteFileManifest.decode(content);
-    manifest.entries().forEach(membership::acceptEntry);
+    membership.acceptEntries(manifest.entries());
     if (!membership.isRecipient(membership.getSelf().index(), manifest.destination())) {
       throw createWrongDestination();
     }

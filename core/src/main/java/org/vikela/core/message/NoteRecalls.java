@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
@@ -31,13 +32,13 @@ public final class NoteRecalls {
   private final NoteCanceller canceller;
   private final SharedReplies sharedReplies;
   private final CancellationRecord cancellations;
-  private final AnsweredMarks answeredMarks;
+  private final LongConsumer recallListener;
   private final Function<NoteRequest, OutboxEntry> noteSender;
 
   NoteRecalls(
       Outbox outbox,
       SharedReplies sharedReplies,
-      AnsweredMarks answeredMarks,
+      LongConsumer recallListener,
       CancellationRecord cancellations,
       Function<NoteRequest, OutboxEntry> noteSender) {
     log = outbox.getLog();
@@ -45,7 +46,7 @@ public final class NoteRecalls {
     canceller = outbox.getCanceller();
     this.sharedReplies = sharedReplies;
     this.cancellations = cancellations;
-    this.answeredMarks = answeredMarks;
+    this.recallListener = recallListener;
     this.noteSender = noteSender;
   }
 
@@ -66,7 +67,7 @@ public final class NoteRecalls {
     OutboxEntry entry = requireOrdinaryNote(messageId);
     if (isCancellable(entry)) {
       canceller.cancelNote(entry);
-      answeredMarks.onNoteRecalled(messageId);
+      recallListener.accept(messageId);
     } else if (entry.retractionId() != null) {
       throw createConflict(entry, "is already retracted");
     } else if (entry.state() != OutboxState.CANCELLED) {
@@ -172,7 +173,7 @@ public final class NoteRecalls {
 
   private void markRetracted(OutboxEntry entry, long retractionId) {
     log.markRetracted(entry, retractionId);
-    answeredMarks.onNoteRecalled(entry.messageId());
+    recallListener.accept(entry.messageId());
   }
 
   /** Carriers deliver a facility's note until its grace period ends. */

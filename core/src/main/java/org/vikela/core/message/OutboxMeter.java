@@ -43,7 +43,7 @@ final class OutboxMeter {
     log.addStateListener(this::recordOutcome);
   }
 
-  OutboxSummary summarizeOutbox() {
+  OutboxSummary summarizeOutbox(int unseenCount) {
     List<Copy> pending = buffer.listCopies(this::isPending);
     return new OutboxSummary(
         pending.size(),
@@ -53,7 +53,8 @@ final class OutboxMeter {
             .max()
             .orElse(0),
         failures.countUnresolved(),
-        readDelayMicros());
+        readDelayMicros(),
+        unseenCount);
   }
 
   /** The copy of a note to a facility stays after its first receipt. */

@@ -10,6 +10,10 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.MessageIds;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.StatusRequest;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.core.message.inbox.DeletionGuard;
 import org.vikela.core.message.inbox.InboxLog;
 
@@ -20,8 +24,10 @@ import org.vikela.core.message.inbox.InboxLog;
 public final class ReceivedNotes {
   private final InboxLog log;
   private final DeletionGuard deletionGuard;
+  private final OnwardReferrals onward;
 
-  ReceivedNotes(InboxLog log, DeletionGuard deletionGuard) {
+  ReceivedNotes(InboxLog log, DeletionGuard deletionGuard, OnwardReferrals onward) {
+    this.onward = onward;
     this.log = log;
     this.deletionGuard = deletionGuard;
   }
@@ -33,6 +39,11 @@ public final class ReceivedNotes {
   /** Returns the latest entry of the note with {@code messageId}, unless it is deleted. */
   public @Nullable InboxEntry findEntry(long messageId) {
     return log.findEntryById(messageId);
+  }
+
+  /** As {@link #findEntry}, but returns a tombstone too. */
+  public @Nullable InboxEntry findEntryOrTombstone(long messageId) {
+    return log.findEntryOrTombstone(messageId);
   }
 
   /**
@@ -72,30 +83,27 @@ public final class ReceivedNotes {
     return searchEntries(filter, null, beforeIndex, limit);
   }
 
-  /** Also leaves out the entries whose digests fail {@code digestTest}, unless that is null. */
+  /** Also leaves out the entries whose terms fail {@code termTest}, unless that is null. */
   public InboxFilter.Batch searchEntries(
-      InboxFilter filter,
-      InboxFilter.@Nullable DigestTest digestTest,
-      long beforeIndex,
-      int limit) {
-    return log.createQuery(filter, digestTest).readBatch(beforeIndex, limit);
+      InboxFilter filter, InboxFilter.@Nullable TermTest termTest, long beforeIndex, int limit) {
+    return log.createQuery(filter, termTest).readBatch(beforeIndex, limit);
   }
 
   /** Returns whether the page has all its entries, and the flash has space to spare. */
-  public boolean canSaveDigests(long pageIndex) {
+  public boolean canSaveTerms(long pageIndex) {
     return log.canIndexPage(pageIndex);
   }
 
-  public boolean hasDigests(long pageIndex) {
+  public boolean hasTerms(long pageIndex) {
     return log.getSearchIndex().hasPage(pageIndex);
   }
 
   /**
-   * Stores the digests of a page of {@link InboxFilter#DIGESTS_PER_PAGE} entries. Pages are
-   * numbered from 0. A digest is erased with its entry.
+   * Stores the terms of a page of {@link TermPage.ENTRY_COUNT} entries. Pages are numbered from 0.
+   * An entry's terms are erased with it.
    */
-  public void saveDigests(long pageIndex, List<byte[]> digests) {
-    log.getSearchIndex().savePage(pageIndex, digests);
+  public void saveTerms(long pageIndex, TermPage page) {
+    log.getSearchIndex().savePage(pageIndex, page);
   }
 
   /** Passes each note that deletion or retention erases to {@code listener}, in the same commit. */
@@ -124,6 +132,42 @@ public final class ReceivedNotes {
   }
 
   /**
+   * Adds a statement about the note at {@code index}, for its sender and the other members. Any
+   * state but {@code HANDLED} also marks it read. A repeat sends an unconfirmed outcome again.
+   *
+   * @throws RequestRejectedException if the entry is no readable note, lacks {@code
+   *     expectedMessageId}, or has a valid outcome that subsumes the request and that the request
+   *     does not replace
+   */
+  public InboxEntry setStatus(long index, StatusRequest request, @Nullable Long expectedMessageId) {
+    requireMessageId(index, expectedMessageId);
+    return log.getStatuses().setStatus(index, request);
+  }
+
+  /** Returns the indexes of the urgent notes that wait for a person, oldest first. */
+  public List<Long> listUnseenIndexes() {
+    return log.getUnseenNotes().listIndexes(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns those of them that a client has taken if it reads on after {@code afterIndex}, for
+   * which the caller states {@code HANDLED}.
+   */
+  public List<Long> listPassedIndexes(long afterIndex) {
+    return log.getUnseenNotes().listPassedIndexes(afterIndex);
+  }
+
+  /**
+   * See {@link OnwardReferrals#sendOnward}. The entry must have {@code expectedMessageId}, unless
+   * that is null.
+   */
+  public OutboxEntry sendOnward(
+      long index, NoteRequest request, long extensionMicros, @Nullable Long expectedMessageId) {
+    requireMessageId(index, expectedMessageId);
+    return onward.sendOnward(getEntry(index), request, extensionMicros);
+  }
+
+  /**
    * Ends the quarantine of an entry, or retries a set-aside one, and returns its latest entry; see
    * {@link #recordWithheldListing}. A retraction then applies, even a deleted one.
    */
@@ -132,8 +176,8 @@ public final class ReceivedNotes {
   }
 
   /**
-   * Rejects a revoked handset's quarantined note, so that it retracts or corrects nothing, and
-   * returns its entry. It stays quarantined, and can still be accepted.
+   * Rejects a quarantined note, so that it retracts or corrects nothing, and returns its entry. It
+   * stays quarantined, and can still be accepted.
    */
   public InboxEntry rejectEntry(long index) {
     return log.getEditor().rejectEntry(index);
@@ -164,6 +208,7 @@ public final class ReceivedNotes {
   public InboxEntry deleteEntry(long index, @Nullable Long expectedMessageId) {
     requireMessageId(index, expectedMessageId);
     deletionGuard.requireDeletable(index, expectedMessageId);
+    onward.requireDeletable(getEntry(index));
     log.getEditor().deleteEntry(index);
     return getEntry(index);
   }

@@ -83,7 +83,9 @@ final class Retention {
   /** An uplink may be the only peer, in which case no second one ends a recovery. */
   private boolean isPeriodConfirmed() {
     return !membership.isRecovering()
-        || (membership.canWitness() && !sessions.listUplinkPeers().isEmpty());
+        || (membership.canWitness()
+            && (sessions.getUplinks().getSessionCount() > 0
+                || !sessions.listUplinkPeers().isEmpty()));
   }
 
   /** An erasure reads the whole store, so a sweep has one. A row carries it over a crash. */

@@ -140,11 +140,18 @@ final class SentNoteEraser implements RetainedLog {
         || (replication == Replication.SINGLE_MEMBER
             && !entry.isRecalled()
             && entry.age().minimumMicros() <= computeResendPeriodMicros(entry.ttlMicros()))
-        || relay.outbox().getFacilities().isLossSuspected(entry)) {
+        || relay.outbox().getFacilities().isLossSuspected(entry)
+        || needsAttention(entry)) {
       return false;
     }
     return relay.attachments().listSent(entry.messageId(), List.of()).items().stream()
         .allMatch(item -> FINISHED_STATES.contains(item.state()));
+  }
+
+  /** Returns whether the note waits to be seen, or has a follow-up that is not done. */
+  private boolean needsAttention(OutboxEntry entry) {
+    return (relay.statusReceiver().isUnseen(entry) && !entry.dismissed() && !entry.isRecalled())
+        || relay.statusReceiver().getStatus(entry).findOpenFollowUp() != null;
   }
 
   /** Returns how long a note that one member has keeps its text, for a resend after a loss. */
@@ -171,6 +178,7 @@ final class SentNoteEraser implements RetainedLog {
     relay.shared().replies().deleteReply(entry.messageId());
     conversations.packNote(entry.messageId());
     relay.outbox().getFacilities().packNote(entry.index());
+    relay.statusReceiver().eraseDetails(entry.index());
     log.eraseNote(entry.index(), files);
   }
 }

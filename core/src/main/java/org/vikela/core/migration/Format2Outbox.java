@@ -7,6 +7,7 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.incarnation.Announcement;
+import org.vikela.core.message.incarnation.FacilityHistory;
 import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
@@ -54,6 +55,7 @@ final class Format2Outbox implements RowConverter {
     replications.scanPackedKeys(keys::add);
     conversion.scanOldRows(MessageTables.REPLICATION, (key, row) -> keys.add(key));
     HolderLog holders = new HolderLog(transaction);
+    FacilityHistory history = new FacilityHistory(conversion.getMembership());
     for (byte[] key : keys) {
       byte[] oldRow = replications.findRow(key);
       byte[] note = notes.findRow(key);
@@ -63,7 +65,9 @@ final class Format2Outbox implements RowConverter {
       }
       FieldReader fields = note == null ? null : new FieldReader(note);
       List<Claim> claims =
-          fields == null ? List.of() : presumeHolders(conversion, holders, fields, oldRow[0]);
+          fields == null
+              ? List.of()
+              : presumeHolders(conversion, holders, history, fields, oldRow[0]);
       boolean erased = fields != null && fields.getBoolean(ERASED_TAG);
       // Format 2 did not keep who had erased a lost note, and listing it is the safe error.
       boolean listed = erased && (oldRow[0] == ERASED_BY_RETENTION || oldRow[0] == LOST);
@@ -80,7 +84,11 @@ final class Format2Outbox implements RowConverter {
   }
 
   private static List<Claim> presumeHolders(
-      Conversion conversion, HolderLog holders, FieldReader note, int oldState) {
+      Conversion conversion,
+      HolderLog holders,
+      FacilityHistory history,
+      FieldReader note,
+      int oldState) {
     Membership membership = conversion.getMembership();
     int facility = NoteHeader.read(note.getSection(HEADER_TAG)).stream().destination();
     long savedMicros = note.getVarint(SAVED_TAG);
@@ -96,7 +104,7 @@ final class Format2Outbox implements RowConverter {
         incarnation = Math.max(incarnation, Announcement.read(reader).incarnation());
         lost |= isUnappliedFenceOf(new FieldReader(reader), savedMicros);
       }
-      present.add(new Holder(index, incarnation));
+      present.add(history.getHolder(facility, index, incarnation));
     }
     if (lost) {
       // Every entry of the roster has an incarnation above 0, so this holder is lost for good.

@@ -2,7 +2,10 @@ package org.vikela.core.migration;
 
 import org.vikela.core.platform.Table;
 
-/** Drops the search digests of format 2, which would hide matches. The host computes new ones. */
+/**
+ * Drops the search digests of format 2, which have another encoding. The host indexes the notes
+ * again.
+ */
 final class SearchIndexConverter implements RowConverter {
   private static final Table SEARCH_INDEX = new Table(69, "search_index");
 

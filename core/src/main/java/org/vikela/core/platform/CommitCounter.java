@@ -16,7 +16,7 @@ public interface CommitCounter {
   long MAX_VALUE = (1L << 40) - (1L << 32);
 
   /** The limit on the length of {@link #writeRecords}. */
-  int MAX_RECORDS_BYTES = 4_000;
+  int MAX_RECORDS_BYTES = 4_016;
 
   /** Returns the highest value written, 0 on a newly enrolled handset, or {@link #LOST}. */
   long read();

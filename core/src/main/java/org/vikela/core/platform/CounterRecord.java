@@ -22,6 +22,9 @@ public enum CounterRecord {
   LAST_SAVED_NOTES(11),
   /** The age clock's advance after the latest commit; 8 bytes. */
   CLOCK_ADVANCE(20),
+  /** The use of billed networks, and the limit that the user has set; at most 14 bytes. */
+  DATA_USAGE(21),
+
   /** The latest revoked handsets; at most 40 bytes. */
   REVOKED_HANDSETS(13);
 

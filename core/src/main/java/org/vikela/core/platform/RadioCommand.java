@@ -35,8 +35,41 @@ public sealed interface RadioCommand {
    */
   record Connect(int address) implements RadioCommand {}
 
-  /** Queues frames. With {@code reportCompletion}, {@code SendCompleted} follows the last one. */
-  record Send(long linkId, List<Frame> frames, boolean reportCompletion) implements RadioCommand {}
+  /**
+   * Opens an uplink: one {@link LinkClass#METERED} link to the device that listens at {@code
+   * endpoint}. Ends in {@code UplinkOpened} or {@code UplinkFailed}. It needs no advert and no free
+   * link, and is independent of other dials. At most one is pending for each {@code endpoint}.
+   */
+  record OpenUplink(String endpoint) implements RadioCommand {}
+
+  /**
+   * Says that the peer of an accepted uplink has authenticated. Until then, a radio may read only a
+   * handshake's bytes from that link, and may close it after a timeout or to make room.
+   */
+  record AdmitLink(long linkId) implements RadioCommand {}
+
+  /**
+   * Queues frames. With {@code reportCompletion}, {@code SendCompleted} follows the last one.
+   *
+   * @param urgent whether an urgent note waits for the peer to handle these or earlier frames. A
+   *     radio may pass that on, so that a busy peer serves the link first.
+   */
+  record Send(long linkId, List<Frame> frames, boolean reportCompletion, boolean urgent)
+      implements RadioCommand {
+    public Send(long linkId, List<Frame> frames, boolean reportCompletion) {
+      this(linkId, frames, reportCompletion, false);
+    }
+  }
+
+  /**
+   * Broadcasts one frame on the narrowband channel, as soon as the modem can. It may or may not
+   * sense a carrier first, and hears nothing meanwhile. At most one is outstanding for each modem;
+   * it ends in {@code FrameTransmitted} or {@code ModemChanged}. It is ignored while there is no
+   * modem.
+   *
+   * @param bytes within the sizes of the {@link ModemProfile}
+   */
+  record TransmitFrame(int modemIndex, byte[] bytes) implements RadioCommand {}
 
   /** Closes a link after its queued frames. Only the peer gets {@code LinkClosed}. */
   record Close(long linkId) implements RadioCommand {}
@@ -67,7 +100,8 @@ public sealed interface RadioCommand {
 
   /**
    * Turns the advert and the scan off and drops the group, the dial, every link and every queued
-   * frame, with no event for this device.
+   * frame, with no event for this device. A frame that the modem has been given may still go out,
+   * and {@code ModemChanged} follows only after it has.
    */
   record Reset() implements RadioCommand {}
 }

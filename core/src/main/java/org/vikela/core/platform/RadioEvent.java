@@ -1,6 +1,7 @@
 package org.vikela.core.platform;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a radio reports. An address is an opaque handle for dialling, not a roster index: only an
@@ -43,6 +44,27 @@ public sealed interface RadioEvent {
   /** The dial was invalid or lost, or the peer left, is not advertising or has no free link. */
   record ConnectFailed(int address) implements RadioEvent {}
 
+  /**
+   * The device has joined a network that may reach the Internet, or has left it. A radio starts
+   * without one, and reports it again after a {@code Reset}. A loss may be reported late or never,
+   * and closes no link by itself.
+   *
+   * @param billed whether the user pays for this network's bytes, as for mobile data
+   */
+  record NetworkChanged(boolean available, boolean billed) implements RadioEvent {}
+
+  /**
+   * A new {@link LinkClass#METERED} link, which {@link RadioProfile.Link#maxLinks} does not count.
+   * It stays open while idle, and the radio sends nothing of its own on it. If its path fails
+   * silently, no {@code LinkClosed} may follow, so each end must time out by itself.
+   *
+   * @param endpoint that of the {@code OpenUplink}, or null at the end that accepted the link
+   */
+  record UplinkOpened(long linkId, @Nullable String endpoint) implements RadioEvent {}
+
+  /** The {@code OpenUplink} was refused or timed out, or there is no network. */
+  record UplinkFailed(String endpoint) implements RadioEvent {}
+
   /** Whole frames, in order, on any bearer. A frame that a cut interrupted is never reported. */
   record FramesReceived(long linkId, List<byte[]> frames) implements RadioEvent {}
 
@@ -62,6 +84,29 @@ public sealed interface RadioEvent {
    * RadioProfile.Link#lossTimeoutMicros}. Frames sent during that timeout are lost.
    */
   record LinkClosed(long linkId) implements RadioEvent {}
+
+  /**
+   * A narrowband modem is ready, has new limits, or is absent ({@code profile} is null). A radio
+   * starts without one, and reports a present one again after a {@code Reset}. It ends an
+   * outstanding {@code TransmitFrame}, whose {@code FrameTransmitted} does not follow.
+   *
+   * @param modemIndex tells a device's modems apart. Each is on a channel of its own, and has its
+   *     own duty cycle.
+   */
+  record ModemChanged(int modemIndex, @Nullable ModemProfile profile) implements RadioEvent {}
+
+  /**
+   * The frame of the outstanding {@code TransmitFrame} has left the air, or the modem has dropped
+   * it. This is never reported earlier: the duty cycle counts the frame as ending now at the
+   * latest.
+   */
+  record FrameTransmitted(int modemIndex) implements RadioEvent {}
+
+  /**
+   * The modem has received a frame. It has no sender's address, and may be foreign, truncated,
+   * repeated or forged.
+   */
+  record FrameHeard(int modemIndex, byte[] bytes) implements RadioEvent {}
 
   /** The group of the last {@code CreateGroup} accepts clients. */
   record GroupCreated() implements RadioEvent {}

@@ -10,7 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param wifi null if the radio has no Wi-Fi groups
  */
 public record RadioProfile(
-    Advert advert, Scan scan, Cpu cpu, Link link, @Nullable Wifi wifi, Budget budget) {
+    Advert advert,
+    Scan scan,
+    Cpu cpu,
+    Link link,
+    @Nullable Wifi wifi,
+    Budget budget,
+    Uplink uplink) {
   /** A duration that never elapses, and that can be added to a clock reading without overflow. */
   public static final long UNLIMITED_MICROS = Long.MAX_VALUE / 4;
 
@@ -78,6 +84,12 @@ public record RadioProfile(
               new Dial(0, 0.2, 0), 60_000_000, 32, 0.1, 0.2, 10_000_000, 8, 0, 1_000, 5_000_000),
           null,
           Budget.UNLIMITED);
+
+  /** Creates a profile whose uplinks use mobile data. */
+  public RadioProfile(
+      Advert advert, Scan scan, Cpu cpu, Link link, @Nullable Wifi wifi, Budget budget) {
+    this(advert, scan, cpu, link, wifi, budget, Uplink.MOBILE_DATA);
+  }
 
   /** Returns what the base bearer moves while a group is created and joined. Requires Wi-Fi. */
   public long getWifiThresholdBytes() {
@@ -168,6 +180,18 @@ public record RadioProfile(
       double idleWatts,
       double receiveWatts,
       double sendWatts) {}
+
+  /**
+   * The modem that carries uplinks. Its energy comes from the same {@link Budget}.
+   *
+   * @param wakeJoules charged for each use after {@code tailMicros} of silence
+   * @param activeWatts the power while bytes move
+   */
+  public record Uplink(
+      long roundTripMicros, double wakeJoules, long tailMicros, double activeWatts) {
+    /** Assumed costs of a marginal mobile signal. */
+    public static final Uplink MOBILE_DATA = new Uplink(600_000, 5, 10_000_000, 0.8);
+  }
 
   /** The radio's energy for one period between charges. */
   public record Budget(double joules, long periodMicros) {

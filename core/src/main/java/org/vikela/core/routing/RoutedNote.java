@@ -11,6 +11,11 @@ public interface RoutedNote {
   /** Returns whether the note is urgent, by its own priority or by inheritance. */
   boolean isUrgent();
 
+  /** Returns whether the note is a referral's status, which has a few hundred bytes. */
+  default boolean isStatus() {
+    return false;
+  }
+
   /** Returns the age clock's value at which the note was sent or, if later, became urgent. */
   long getPriorityStartMicros();
 

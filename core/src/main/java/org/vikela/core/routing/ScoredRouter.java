@@ -1,6 +1,7 @@
 package org.vikela.core.routing;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -12,10 +13,10 @@ import org.vikela.core.platform.Table;
 import org.vikela.core.routing.estimate.Address;
 import org.vikela.core.routing.estimate.Advert;
 import org.vikela.core.routing.estimate.CarrierEstimator;
+import org.vikela.core.routing.estimate.HistoryView;
 import org.vikela.core.routing.estimate.SenderSketch;
 import org.vikela.core.routing.estimate.Situation;
-import org.vikela.core.routing.score.CarrierInputs;
-import org.vikela.core.routing.score.Network;
+import org.vikela.core.routing.score.Scorer;
 import org.vikela.core.routing.score.TokenSplit;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -78,13 +79,33 @@ final class ScoredRouter implements Router {
     }
   }
 
+  @Override
+  public void onUplinkOpen() {
+    estimator.recordUplink(getNowMinutes());
+  }
+
+  @Override
+  public List<Integer> listNearVillages() {
+    updateLandmarks();
+    return estimator.listNearVillages(getNowMinutes());
+  }
+
+  @Override
+  public HistoryView findHistory() {
+    return estimator.viewHistory(getNowMinutes());
+  }
+
   private Advert createAdvert(int peerIndex, Situation situation) {
+    updateLandmarks();
+    return estimator.createAdvert(getNowMinutes(), peerIndex, situation);
+  }
+
+  private void updateLandmarks() {
     estimator.setFacilities(
         membership.listFacilities(membership.getSelf().index()).stream()
             .mapToInt(Member::index)
             .toArray());
     estimator.setBusy(senders.isBusy(getNowMinutes()));
-    return estimator.createAdvert(getNowMinutes(), peerIndex, situation);
   }
 
   /** A member whose roster entry has not arrived yet is in no known village. */
@@ -99,8 +120,7 @@ final class ScoredRouter implements Router {
 
   private final class Route implements PeerRoute {
     /** Loaded at the first session, so that training can run while the weights are out of date. */
-    private static final Network NETWORK =
-        Network.loadResource("score-network.txt", CarrierInputs.MEETING_COUNT);
+    private static final Scorer SCORER = Scorer.loadResources();
 
     private final Advert own;
     private final Advert peer;
@@ -130,7 +150,7 @@ final class ScoredRouter implements Router {
       return splits
           .computeIfAbsent(
               note.getDestination(),
-              index -> TokenSplit.scoreMeeting(NETWORK, own, peer, findAddress(index)))
+              index -> TokenSplit.scoreMeeting(SCORER, own, peer, findAddress(index)))
           .countTokensToGive(note.getTokenCount(), peerTokenCount, timeCritical);
     }
 

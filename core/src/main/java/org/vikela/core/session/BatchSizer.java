@@ -20,6 +20,8 @@ final class BatchSizer {
   /** A short batch may have filled a buffer only, so its rate is not extrapolated further. */
   private static final int MAX_GROWTH_FACTOR = 4;
 
+  private static final int BATCHES_PER_BUDGET = 8;
+
   private record Batch(long byteCount, long sentMicros, int sendWindow) {}
 
   private final boolean uplink;
@@ -47,6 +49,12 @@ final class BatchSizer {
 
   int getBatchBytes() {
     return batchBytes;
+  }
+
+  /** A batch is charged only once it is queued, so it takes a small part of what is left. */
+  int getBatchBytes(ByteBudget budget) {
+    return (int)
+        Math.min(batchBytes, Math.max(MIN_BYTES, budget.getRemainingBytes() / BATCHES_PER_BUDGET));
   }
 
   int getInFlightCount() {

@@ -9,6 +9,9 @@ import org.vikela.core.kernel.Micros;
  * follows the failure, after which each neighbor counts as a new contact and is due at once.
  */
 public final class CommitBackoff {
+  /** In place of a peer: every uplink that this device dials. */
+  static final int UPLINKS = -1;
+
   private static final long MAX_DELAY_MICROS = 30 * Micros.MINUTE;
 
   private record Failures(long firstMicros, long retryMicros) {}

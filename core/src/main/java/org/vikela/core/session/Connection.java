@@ -7,12 +7,13 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
-import org.vikela.core.platform.RadioCommand;
-import org.vikela.core.platform.RadioEvent;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.LinkClass;
 import org.vikela.core.wire.MalformedDataException;
 
 /** The life of one link: handshake, session, inactivity timeout and close. */
 final class Connection {
+  /** That of a local link. An {@link Uplink} has its own. */
   private static final long INACTIVITY_TIMEOUT_MICROS = 30 * Micros.SECOND;
 
   private final Kernel kernel;
@@ -20,24 +21,24 @@ final class Connection {
   private final Link link;
   private final Handshake handshake;
   private final Timers.Timer inactivityTimer;
+  private final Consumer<List<Frame>> sendListener;
   private @Nullable Session session;
   private boolean aborted;
 
+  /** {@code sendListener} gets the frames that each flush submits. */
   Connection(
       Kernel kernel,
       Membership membership,
       ProtocolErrorLog errorLog,
-      RadioEvent.LinkOpened opened) {
+      Link link,
+      Consumer<List<Frame>> sendListener) {
     this.kernel = kernel;
     this.errorLog = errorLog;
-    link = new Link(opened);
+    this.link = link;
+    this.sendListener = sendListener;
     handshake = new Handshake(kernel, membership, link);
-    inactivityTimer =
-        kernel
-            .getTimers()
-            .createRadioTimer(
-                () -> abortWithError(ProtocolError.INACTIVITY_TIMEOUT, "the link was silent"));
-    inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+    inactivityTimer = kernel.getTimers().createRadioTimer(this::abortAsInactive);
+    onProgress();
   }
 
   Link getLink() {
@@ -46,6 +47,13 @@ final class Connection {
 
   @Nullable Session getSession() {
     return session;
+  }
+
+  /** Adds to {@code tasks} what can be computed before {@link #onFrames} gets {@code frames}. */
+  void prepareHandshake(List<byte[]> frames, List<Runnable> tasks) {
+    if (session == null && !frames.isEmpty()) {
+      handshake.prepareFrame(frames.get(0), tasks);
+    }
   }
 
   /** Reads {@code frames}, and calls {@code onAuthenticated} if they complete the handshake. */
@@ -72,7 +80,9 @@ final class Connection {
 
   /** Restarts the inactivity timeout, which measures a lack of bytes and not a frame's duration. */
   void onProgress() {
-    inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+    if (link.getLinkClass() == LinkClass.LOCAL) {
+      inactivityTimer.scheduleAfter(INACTIVITY_TIMEOUT_MICROS);
+    }
   }
 
   void onSendCompleted() {
@@ -85,6 +95,11 @@ final class Connection {
   /** Closes the link at the end of this step, and sends no more messages. */
   void abort() {
     aborted = true;
+    link.requestFlush();
+  }
+
+  void abortAsInactive() {
+    abortWithError(ProtocolError.INACTIVITY_TIMEOUT, "the link was silent");
   }
 
   boolean isAborted() {
@@ -98,12 +113,16 @@ final class Connection {
   /** Submits this step's frames, and returns whether the link stays open. */
   boolean flush() {
     // A failed handshake may have queued a last frame, such as a withdrawal.
-    link.flush(
-        kernel,
-        !aborted && session != null && session.isFlushNeeded() && session.flush(getSendWindow()));
+    sendListener.accept(
+        link.flush(
+            kernel,
+            !aborted
+                && session != null
+                && session.isFlushNeeded()
+                && session.flush(getSendWindow())));
     boolean closing = aborted || (session != null && session.isClosing());
     if (closing) {
-      kernel.submit(new RadioCommand.Close(link.getId()));
+      link.close(kernel);
     }
     return !closing;
   }

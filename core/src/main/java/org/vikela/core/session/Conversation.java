@@ -52,6 +52,12 @@ public interface Conversation {
   }
 
   /**
+   * Reports that both ends of a metered session, which stays open, have said all that they had to.
+   * It may be called any number of times, and may send.
+   */
+  default void onIdle() {}
+
+  /**
    * Ends the conversation.
    *
    * @param acknowledged whether the peer is known to have handled every message sent to it, as it

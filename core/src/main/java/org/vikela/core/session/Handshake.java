@@ -1,7 +1,9 @@
 package org.vikela.core.session;
 
-import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.EntrySet;
 import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -11,7 +13,6 @@ import org.vikela.core.platform.Frame;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
-import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
@@ -38,8 +39,11 @@ final class Handshake {
   /** One under the own key, and one under the peer's older key. */
   private static final int MAX_OFFER_COUNT = 2;
 
+  private static final int MAX_ENTRY_BYTES = 48 << 10;
+
   /** An authenticated, enrolled peer. */
-  record Result(Member peer, Hello hello, SessionKeys keys) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  record Result(Member peer, byte[] peerKey, Hello hello, SessionKeys keys) {}
 
   private final Kernel kernel;
   private final Membership membership;
@@ -47,12 +51,37 @@ final class Handshake {
   private @Nullable NoiseExchange exchange;
   private int offerCount;
 
+  /** The next responder's exchange, if {@link #prepareFrame} has started it. */
+  private @Nullable NoiseExchange preparedResponder;
+
   Handshake(Kernel kernel, Membership membership, Link link) {
     this.kernel = kernel;
     this.membership = membership;
     this.link = link;
     if (link.isInitiator()) {
       sendOffer(GroupCipher.NEWER_GENERATION);
+    }
+  }
+
+  /**
+   * Adds to {@code tasks} the responder's curve operations for {@code frame}, which {@link
+   * #onFrame} must get after they have run. A stranger's offer causes none.
+   */
+  void prepareFrame(byte[] frame, List<Runnable> tasks) {
+    ByteReader reader = new ByteReader(frame);
+    int code = reader.hasRemaining() ? reader.readByte() : 0;
+    if (code == CONFIRMATION && exchange != null && !exchange.isInitiator()) {
+      exchange.prepareRead(reader.readRaw(reader.getRemainingBytes()), tasks);
+    } else if (code == OFFER && exchange == null && preparedResponder == null) {
+      byte[] message;
+      try {
+        message = Offer.decode(reader, membership.getGroupCipher()).noiseMessage();
+      } catch (ProtocolException reportedByOnFrame) {
+        return;
+      }
+      preparedResponder =
+          NoiseExchange.start(false, membership.getPrivateKeys(), kernel.getEntropy());
+      preparedResponder.prepareResponse(message, tasks);
     }
   }
 
@@ -88,7 +117,12 @@ final class Handshake {
     byte[] message =
         startExchange(true).writeMessage(VERSIONS.write(new ByteWriter()).toByteArray());
     int generation = Math.min(peerGeneration, cipher.getGeneration());
-    Offer offer = new Offer(generation, membership.getVersion(), message);
+    Offer offer =
+        new Offer(
+            generation,
+            membership.getVersion(),
+            (int) membership.getRoster().getEntrySet().getDigest(),
+            message);
     sendFrame(OFFER, offer.encode(cipher, kernel.getEntropy()));
   }
 
@@ -103,7 +137,7 @@ final class Handshake {
     requireCommonVersion(versions);
     if (offer.keyGeneration() == membership.getGroupCipher().getGeneration()) {
       ByteWriter payload = VERSIONS.write(new ByteWriter());
-      payload.writeRaw(encodeHello(offer.rosterVersion()));
+      payload.writeRaw(encodeHello(offer.rosterVersion(), offer.rosterDigest()));
       sendFrame(RESPONSE, responder.writeMessage(payload.toByteArray()));
     } else {
       sendOffer(offer.keyGeneration());
@@ -114,46 +148,45 @@ final class Handshake {
     requireCommonVersion(VersionRange.read(payload));
     Hello hello = Hello.decode(new FieldReader(payload));
     Member peer = authenticatePeer(hello, initiator.getPeerKey());
-    RosterEntry withdrawal = membership.findWithdrawal(peer);
-    if (withdrawal != null) {
+    List<RosterEntry> proof = membership.listWithdrawalProof(peer.index(), initiator.getPeerKey());
+    if (!proof.isEmpty()) {
       initiator.discardIdentity();
-      FieldWriter notice =
-          new FieldWriter().writeBytes(Hello.WITHDRAWAL_TAG, withdrawal.getEncoded());
-      sendFrame(CONFIRMATION, initiator.writeMessage(notice.toByteArray()));
-      throw createWithdrawalError(withdrawal.getMember());
+      sendFrame(CONFIRMATION, initiator.writeMessage(Hello.encodeWithdrawal(limitSize(proof))));
+      throw createWithdrawalError(peer);
     }
-    sendFrame(CONFIRMATION, initiator.writeMessage(encodeHello(hello.rosterVersion())));
+    Long peerDigest = hello.rosterDigest();
+    byte[] ownHello =
+        encodeHello(hello.rosterVersion(), peerDigest == null ? 0 : peerDigest.intValue());
+    sendFrame(CONFIRMATION, initiator.writeMessage(ownHello));
     return createResult(peer, hello, initiator);
   }
 
   private Result readConfirmation(NoiseExchange responder, FieldReader fields) {
     if (fields.hasField(Hello.WITHDRAWAL_TAG)) {
-      RosterEntry withdrawal = RosterEntry.decode(fields.getBytes(Hello.WITHDRAWAL_TAG));
-      membership.acceptEntry(withdrawal);
-      throw createWithdrawalError(withdrawal.getMember());
+      membership.acceptEntries(Hello.readEntries(fields, Hello.WITHDRAWAL_TAG));
+      throw createWithdrawalError(membership.getSelf());
     }
     Hello hello = Hello.decode(fields);
     Member peer = authenticatePeer(hello, responder.getPeerKey());
-    RosterEntry withdrawal = membership.findWithdrawal(peer);
-    if (withdrawal != null) {
+    List<RosterEntry> proof = membership.listWithdrawalProof(peer.index(), responder.getPeerKey());
+    if (!proof.isEmpty()) {
       // This device has the entry but not yet the next group key, and the peer has a session open.
       FramePacker packer = new FramePacker(link, responder.deriveKeys().outbound());
-      packer.add(new FramePacker.Message(Channel.ROSTER, RosterSync.encodeEntry(withdrawal), 0, 0));
+      proof.stream()
+          .sorted(Comparator.comparing(entry -> entry.getMember().isDelegated()))
+          .map(RosterSync::encodeDetachedEntry)
+          .forEach(message -> packer.add(new FramePacker.Message(Channel.ROSTER, message, 0, 0)));
       packer.flush(0, false, 0);
-      throw createWithdrawalError(withdrawal.getMember());
+      throw createWithdrawalError(peer);
     }
     return createResult(peer, hello, responder);
   }
 
-  /** Returns the latest entry of the handset that {@code hello} names and that has {@code key}. */
+  /** Returns the handset that {@code hello} names and that has {@code key}. It may be withdrawn. */
   private Member authenticatePeer(Hello hello, byte[] key) {
-    if (hello.entry() != null) {
-      membership.acceptEntry(hello.entry());
-    }
-    Member peer = membership.findHandset(hello.index(), hello.incarnation());
-    if (peer == null
-        || peer.isFacility()
-        || !Arrays.equals(membership.getKeys(peer).agreementKey(), key)) {
+    membership.acceptEntries(hello.entries());
+    Member peer = membership.findHandset(hello.index(), hello.incarnation(), key);
+    if (peer == null) {
       throw new ProtocolException(
           ProtocolError.UNKNOWN_PEER, "the peer's key is not enrolled at index " + hello.index());
     }
@@ -168,27 +201,48 @@ final class Handshake {
               : ProtocolError.DUPLICATE_IDENTITY,
           "the peer has this device's own device_id");
     }
-    return new Result(peer, hello, complete.deriveKeys());
+    return new Result(peer, complete.getPeerKey(), hello, complete.deriveKeys());
   }
 
-  private byte[] encodeHello(int peerRosterVersion) {
+  /** {@code peerDigest} is the low half of the digest of the peer's entries. */
+  private byte[] encodeHello(int peerVersion, int peerDigest) {
     Member self = membership.getSelf();
+    EntrySet entries = membership.getRoster().getEntrySet();
+    boolean isKnown =
+        peerDigest == (int) entries.getDigest()
+            || (peerVersion >= self.version()
+                && peerDigest == (int) entries.computeDigestUpTo(peerVersion));
     return new Hello(
             self.index(),
             kernel.getIncarnation(),
             membership.getVersion(),
             !membership.canWitness(),
-            membership.getRevocationDigest(),
+            entries.getDigest(),
+            0,
             membership.getGroupCipher().getGeneration(),
-            Channel.VERSIONS_BY_CODE,
-            peerRosterVersion < self.version()
-                ? membership.getRoster().getLog().getEntry(self.version())
-                : null)
+            Channel.getVersionsByCode(link.getLinkClass()),
+            isKnown ? List.of() : limitSize(membership.listOwnEntries()))
         .encode();
   }
 
+  /** Drops the proofs that one Noise message has no space for. */
+  private static List<RosterEntry> limitSize(List<RosterEntry> entries) {
+    int count = 0;
+    for (int sizeBytes = 0; count < entries.size(); count++) {
+      sizeBytes += entries.get(count).getEncoded().length;
+      if (count > 0 && sizeBytes > MAX_ENTRY_BYTES) {
+        break;
+      }
+    }
+    return entries.subList(0, count);
+  }
+
   private NoiseExchange startExchange(boolean initiator) {
-    exchange = NoiseExchange.start(initiator, membership.getPrivateKeys(), kernel.getEntropy());
+    exchange =
+        !initiator && preparedResponder != null
+            ? preparedResponder
+            : NoiseExchange.start(initiator, membership.getPrivateKeys(), kernel.getEntropy());
+    preparedResponder = null;
     return exchange;
   }
 

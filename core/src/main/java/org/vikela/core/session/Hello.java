@@ -1,7 +1,10 @@
 package org.vikela.core.session;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.RosterEntry;
@@ -15,20 +18,22 @@ import org.vikela.core.wire.FieldWriter;
  *
  * @param rosterVersion the version up to which the sender has every entry
  * @param rosterInDoubt whether the sender lost its store and has not received a roster since
- * @param revocationDigest of the sender's revoked handsets; 0 if none
+ * @param rosterDigest of all the sender's entries; null if it is of release 0.5.0
+ * @param withdrawalDigest what release 0.5.0 sends instead; see {@link WithdrawalSync}
  * @param keyGeneration the generation of the sender's newest group key
  * @param channels the sender's version range for each channel code
- * @param entry the sender's own entry, for a peer whose roster is older
+ * @param entries the sender's own entry and its proofs, for a peer that may lack them
  */
 record Hello(
     int index,
     long incarnation,
     int rosterVersion,
     boolean rosterInDoubt,
-    long revocationDigest,
+    @Nullable Long rosterDigest,
+    long withdrawalDigest,
     int keyGeneration,
     Map<Long, VersionRange> channels,
-    @Nullable RosterEntry entry) {
+    List<RosterEntry> entries) {
   /** In place of a hello: the entry that revoked or replaced the receiver. */
   static final int WITHDRAWAL_TAG = 8;
 
@@ -39,7 +44,11 @@ record Hello(
   private static final int KEY_GENERATION_TAG = 5;
   private static final int CHANNELS_TAG = 6;
   private static final int ENTRY_TAG = 7;
-  private static final int REVOCATION_DIGEST_TAG = 9;
+  private static final int WITHDRAWAL_DIGEST_TAG = 9;
+  private static final int ROSTER_DIGEST_TAG = 10;
+
+  /** Repeated: an entry beside that of another tag, or one that release 0.5.0 cannot verify. */
+  private static final int FURTHER_ENTRY_TAG = 11;
 
   static Hello decode(FieldReader fields) {
     Map<Long, VersionRange> channels = new TreeMap<>();
@@ -51,10 +60,29 @@ record Hello(
         fields.getVarint(INCARNATION_TAG),
         fields.getBounded(ROSTER_VERSION_TAG, Member.MAX_VERSION),
         fields.getBoolean(ROSTER_IN_DOUBT_TAG),
-        fields.getLong(REVOCATION_DIGEST_TAG, 0),
+        fields.findLong(ROSTER_DIGEST_TAG),
+        fields.getLong(WITHDRAWAL_DIGEST_TAG, 0),
         fields.getBounded(KEY_GENERATION_TAG, Integer.MAX_VALUE),
         channels,
-        fields.hasField(ENTRY_TAG) ? RosterEntry.decode(fields.getBytes(ENTRY_TAG)) : null);
+        readEntries(fields, ENTRY_TAG));
+  }
+
+  /** Returns the entry of {@code firstTag}, if any, and then the further ones. */
+  static List<RosterEntry> readEntries(FieldReader fields, int firstTag) {
+    return Stream.concat(
+            fields.listBytes(firstTag).stream(), fields.listBytes(FURTHER_ENTRY_TAG).stream())
+        .map(RosterEntry::decode)
+        .collect(Collectors.toList());
+  }
+
+  /** Encodes what replaces a hello for a withdrawn receiver. {@code proof} is not empty. */
+  static byte[] encodeWithdrawal(List<RosterEntry> proof) {
+    FieldWriter fields = new FieldWriter();
+    for (int offset = 0; offset < proof.size(); offset++) {
+      fields.writeBytes(
+          offset == 0 ? WITHDRAWAL_TAG : FURTHER_ENTRY_TAG, proof.get(offset).getEncoded());
+    }
+    return fields.toByteArray();
   }
 
   byte[] encode() {
@@ -68,11 +96,13 @@ record Hello(
             .writeBoolean(ROSTER_IN_DOUBT_TAG, rosterInDoubt)
             .writeVarint(KEY_GENERATION_TAG, keyGeneration)
             .writeBytes(CHANNELS_TAG, list.toByteArray());
-    if (revocationDigest != 0) {
-      fields.writeLong(REVOCATION_DIGEST_TAG, revocationDigest);
+    fields.writeOptionalLong(ROSTER_DIGEST_TAG, rosterDigest);
+    for (int offset = 0; offset < entries.size(); offset++) {
+      RosterEntry entry = entries.get(offset);
+      boolean isFurther = offset > 0 || entry.getMember().isDelegated();
+      fields.writeBytes(isFurther ? FURTHER_ENTRY_TAG : ENTRY_TAG, entry.getEncoded());
     }
-    return (entry == null ? fields : fields.writeBytes(ENTRY_TAG, entry.getEncoded()))
-        .toByteArray();
+    return fields.toByteArray();
   }
 
   /** Returns the highest version of {@code channel} that the sender and this release speak. */

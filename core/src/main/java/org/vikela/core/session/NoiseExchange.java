@@ -6,7 +6,10 @@ import com.southernstorm.noise.protocol.HandshakeState;
 import com.southernstorm.noise.protocol.Noise;
 import java.lang.reflect.Field;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.platform.Entropy;
@@ -20,6 +23,12 @@ final class NoiseExchange {
   private static final int MAX_OVERHEAD_BYTES = 96;
 
   private final HandshakeState state;
+  private final List<NoiseKeyPair> keyPairs = new ArrayList<>(2);
+
+  /** The message that {@link #prepareRead} has consumed, and its payload if it was valid. */
+  private byte @Nullable [] preparedMessage;
+
+  private byte @Nullable [] preparedPayload;
 
   NoiseExchange(HandshakeState state) {
     this.state = state;
@@ -29,13 +38,16 @@ final class NoiseExchange {
   static NoiseExchange start(boolean initiator, PrivateKeys keys, Entropy entropy) {
     NoiseKeyPair staticKeys = new NoiseKeyPair(keys.getCurves(), entropy);
     staticKeys.setKeys(keys);
+    NoiseKeyPair ephemeralKeys = new NoiseKeyPair(keys.getCurves(), entropy);
     try {
       HandshakeState state =
           new HandshakeState(
               PROTOCOL_NAME, initiator ? HandshakeState.INITIATOR : HandshakeState.RESPONDER);
       replaceKeyPair(state, "localKeyPair", staticKeys);
-      replaceKeyPair(state, "localEphemeral", new NoiseKeyPair(keys.getCurves(), entropy));
-      return new NoiseExchange(state);
+      replaceKeyPair(state, "localEphemeral", ephemeralKeys);
+      NoiseExchange exchange = new NoiseExchange(state);
+      exchange.keyPairs.addAll(List.of(ephemeralKeys, staticKeys));
+      return exchange;
     } catch (GeneralSecurityException | ReflectiveOperationException e) {
       throw new IllegalStateException("noise-java cannot run " + PROTOCOL_NAME, e);
     }
@@ -54,15 +66,38 @@ final class NoiseExchange {
     }
   }
 
+  /** Adds to {@code tasks} the curve operations of the response to {@code firstMessage}. */
+  void prepareResponse(byte[] firstMessage, List<Runnable> tasks) {
+    // The first message starts with the initiator's ephemeral key.
+    byte[] peerKey = Arrays.copyOf(firstMessage, PublicKeys.KEY_BYTES);
+    keyPairs.forEach(keyPair -> tasks.add(keyPair.prepareAgreement(peerKey)));
+  }
+
+  /** Adds to {@code tasks} the reading of {@code message}, which must be the next one. */
+  void prepareRead(byte[] message, List<Runnable> tasks) {
+    if (preparedMessage == null) {
+      preparedMessage = message;
+      tasks.add(() -> preparedPayload = decryptMessage(message));
+    }
+  }
+
   /** Returns the payload of {@code message}. */
   byte[] readMessage(byte[] message) {
+    byte[] payload = preparedMessage == null ? decryptMessage(message) : preparedPayload;
+    if (payload == null || (preparedMessage != null && !Arrays.equals(preparedMessage, message))) {
+      throw new ProtocolException(
+          ProtocolError.AUTHENTICATION_FAILED,
+          "a Noise message of " + message.length + " bytes failed authentication");
+    }
+    return payload;
+  }
+
+  private byte @Nullable [] decryptMessage(byte[] message) {
     byte[] payload = new byte[Math.min(message.length, Noise.MAX_PACKET_LEN)];
     try {
       return Arrays.copyOf(payload, state.readMessage(message, 0, message.length, payload, 0));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new ProtocolException(
-          ProtocolError.AUTHENTICATION_FAILED,
-          "a Noise message of " + message.length + " bytes failed authentication");
+      return null;
     }
   }
 

@@ -2,10 +2,12 @@ package org.vikela.core.session;
 
 import com.southernstorm.noise.protocol.DHState;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Curves;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.platform.Entropy;
+import org.vikela.core.wire.MalformedDataException;
 
 /**
  * A local X25519 key pair for noise-java that draws from the {@link Entropy} port and computes with
@@ -20,6 +22,12 @@ final class NoiseKeyPair implements DHState {
   private final byte[] publicKey = new byte[KEY_BYTES];
   private boolean initialized;
 
+  /** Whether {@link #prepareAgreement} has done the work of the next {@link #generateKeyPair}. */
+  private boolean generatedEarly;
+
+  private byte @Nullable [] preparedPeerKey;
+  private byte @Nullable [] preparedSecret;
+
   NoiseKeyPair(Curves curves, Entropy entropy) {
     this.curves = curves;
     this.entropy = entropy;
@@ -31,10 +39,35 @@ final class NoiseKeyPair implements DHState {
     initialized = true;
   }
 
+  /**
+   * Returns a task that any thread may run, and that does the work of the next agreement with
+   * {@code peerKey}. If this has no key yet, it draws one now.
+   */
+  Runnable prepareAgreement(byte[] peerKey) {
+    if (!initialized) {
+      entropy.fill(privateKey);
+      generatedEarly = true;
+    }
+    return () -> {
+      if (generatedEarly) {
+        setPrivateKey(privateKey, 0);
+      }
+      try {
+        preparedSecret = curves.computeAgreement(privateKey, publicKey, peerKey);
+        preparedPeerKey = peerKey;
+      } catch (MalformedDataException thrownAgainByCalculate) {
+        preparedPeerKey = null;
+      }
+    };
+  }
+
   @Override
   public void generateKeyPair() {
-    entropy.fill(privateKey);
-    setPrivateKey(privateKey, 0);
+    if (!generatedEarly) {
+      entropy.fill(privateKey);
+      setPrivateKey(privateKey, 0);
+    }
+    generatedEarly = false;
   }
 
   @Override
@@ -48,7 +81,11 @@ final class NoiseKeyPair implements DHState {
   public void calculate(byte[] sharedKey, int offset, DHState peer) {
     byte[] peerKey = new byte[KEY_BYTES];
     peer.getPublicKey(peerKey, 0);
-    byte[] secret = curves.computeAgreement(privateKey, publicKey, peerKey);
+    byte[] secret =
+        preparedSecret != null && Arrays.equals(preparedPeerKey, peerKey)
+            ? preparedSecret
+            : curves.computeAgreement(privateKey, publicKey, peerKey);
+    preparedSecret = null;
     System.arraycopy(secret, 0, sharedKey, offset, KEY_BYTES);
     Arrays.fill(secret, (byte) 0);
   }

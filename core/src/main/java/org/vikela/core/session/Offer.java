@@ -3,6 +3,7 @@ package org.vikela.core.session;
 import java.nio.ByteBuffer;
 import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.identity.Member;
 import org.vikela.core.platform.Entropy;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -13,8 +14,9 @@ import org.vikela.core.wire.ByteWriter;
  *
  * @param keyGeneration the generation of the group key, or {@link GroupCipher#NEWER_GENERATION}
  * @param rosterVersion the sender's roster version; 0 if the key is newer than the reader's
+ * @param rosterDigest the low half of the digest of its entries; random from release 0.5.0
  */
-record Offer(int keyGeneration, int rosterVersion, byte[] noiseMessage) {
+record Offer(int keyGeneration, int rosterVersion, int rosterDigest, byte[] noiseMessage) {
   private static final GroupCipher.TagSizes TAG_SIZES = new GroupCipher.TagSizes(8, 8);
 
   static Offer decode(ByteReader frame, GroupCipher cipher) {
@@ -27,9 +29,15 @@ record Offer(int keyGeneration, int rosterVersion, byte[] noiseMessage) {
     if (generation == GroupCipher.FOREIGN) {
       throw createRefusal();
     }
-    boolean readable = generation != GroupCipher.NEWER_GENERATION;
+    if (generation == GroupCipher.NEWER_GENERATION) {
+      return new Offer(generation, 0, 0, noiseMessage);
+    }
+    ByteReader block = cipher.decryptBlock(generation, sealed);
     return new Offer(
-        generation, readable ? cipher.decryptBlock(generation, sealed).readInt() : 0, noiseMessage);
+        generation,
+        Math.min(block.readInt() & Integer.MAX_VALUE, Member.MAX_VERSION),
+        block.readInt(),
+        noiseMessage);
   }
 
   static ProtocolException createRefusal() {
@@ -39,7 +47,7 @@ record Offer(int keyGeneration, int rosterVersion, byte[] noiseMessage) {
 
   byte[] encode(GroupCipher cipher, Entropy entropy) {
     byte[] block = entropy.nextBytes(GroupCipher.BLOCK_BYTES);
-    ByteBuffer.wrap(block).putInt(rosterVersion);
+    ByteBuffer.wrap(block).putInt(rosterVersion).putInt(rosterDigest);
     byte[] sealed =
         cipher.sealBlock(keyGeneration, block, Hashes.computeSha256(noiseMessage), TAG_SIZES);
     return new ByteWriter().writeRaw(sealed).writeRaw(noiseMessage).toByteArray();

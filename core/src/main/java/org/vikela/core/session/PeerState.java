@@ -181,6 +181,9 @@ final class PeerState {
                           * (request == Reopening.URGENT
                               ? URGENT_BACKOFF_FACTOR
                               : BACKOFF_FACTOR))));
+    }
+    // Another member of the facility must not wait for all the retries of one that has failed.
+    if (failureCount > IMMEDIATE_RETRY_COUNT || request == Reopening.URGENT) {
       turn = nowMicros;
     }
     retryMicros = nowMicros + backoffMicros;

@@ -1,46 +1,65 @@
 package org.vikela.core.session;
 
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.EntrySet;
 import org.vikela.core.identity.GroupKey;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
-import org.vikela.core.identity.RosterLog;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** Sends a peer the roster entries and the group key that it lacks, and stores what it sends. */
+/**
+ * Gives both ends the union of their roster entries, and the newer group key. Equal sets cost no
+ * message. The versions above the peer's are sent at once, which is all that one laptop's changes
+ * need. If the digests still differ, a {@link RosterReconciler} finds the rest.
+ */
 final class RosterSync implements Conversation {
+  /** An entry whose sender has one for each lower version. */
   private static final int ENTRY = 1;
+
   private static final int GROUP_KEY = 2;
 
-  /** An entry that does not imply that its sender has the earlier ones. */
+  /** Any other entry. {@link WithdrawalSync} and {@link RosterReconciler} use codes 4 to 9. */
   private static final int DETACHED_ENTRY = 3;
-
-  /**
-   * Asks for all revocations, because equal versions have different ones: the roster has forked.
-   */
-  private static final int REVOCATION_REQUEST = 4;
 
   /** This much precedes the notes, whose senders it may enrol; a longer backlog follows them. */
   private static final int OPENING_BYTES = 16 << 10;
 
   private final Membership membership;
-  private final RosterLog log;
+  private final Roster roster;
+  private final EntrySet entries;
   private final Session session;
   private final Hello peerHello;
   private final Runnable sessionRequester;
+  private final RosterReconciler reconciler;
   private final Set<Integer> sharedDetachedVersions = new HashSet<>();
   private boolean backlogPending;
 
   /** The session's sent count at the end of the backlog, or 0 before that. */
   private long backlogEndCount;
 
-  /** Null until either end has detected a fork. */
-  private @Nullable Iterator<RosterEntry> unsentRevocations;
+  /** The same for the entries of an exchange, until the peer has acknowledged them. */
+  private long reconciledEndCount;
 
+  /** Null unless the peer is of release 0.5.0, and this device has reached its version. */
+  private @Nullable WithdrawalSync withdrawalSync;
+
+  /** The digest that the peer will have once it has stored what this end has sent. */
+  private long peerDigest;
+
+  /** Whether {@link #peerDigest} derives from this device's set, and no longer from the hello. */
+  private boolean peerDigestDerived;
+
+  /** Since the latest exchange started. An entry is ignored if it precedes its delegation. */
+  private boolean hasIgnoredEntry;
+
+  private boolean hasNewEntry;
+  private boolean wasSynchronized;
   private int peerVersion;
   private int peerKeyGeneration;
 
@@ -48,48 +67,67 @@ final class RosterSync implements Conversation {
     this.sessionRequester = sessionRequester;
     this.membership = membership;
     this.session = session;
-    log = membership.getRoster().getLog();
+    roster = membership.getRoster();
+    entries = roster.getEntrySet();
     peerHello = session.getPeerHello();
     peerVersion = peerHello.rosterVersion();
     peerKeyGeneration = peerHello.keyGeneration();
+    peerDigest = peerHello.rosterDigest() == null ? 0 : peerHello.rosterDigest();
+    reconciler = new RosterReconciler(roster, session, this::derivePeerDigest, this::onReconciled);
     compareWithHello();
     sendRecords(OPENING_BYTES);
-    backlogPending = peerVersion < log.getVersion();
+    backlogPending = peerVersion < entries.getVersion();
   }
 
-  static ByteWriter encodeEntry(RosterEntry entry) {
-    return new ByteWriter().writeVarint(ENTRY).writeBytes(entry.getEncoded());
+  static ByteWriter encodeDetachedEntry(RosterEntry entry) {
+    return new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded());
   }
 
   @Override
   public void onMessage(ByteReader message) {
     long code = message.readVarint();
-    if (code == ENTRY) {
+    if (code == ENTRY || code == DETACHED_ENTRY) {
       RosterEntry entry = RosterEntry.decode(message.readBytes());
-      membership.acceptEntry(entry);
-      peerVersion = Math.max(peerVersion, entry.getMember().version());
-      compareWithHello();
-    } else if (code == DETACHED_ENTRY) {
-      RosterEntry entry = RosterEntry.decode(message.readBytes());
-      membership.acceptEntry(entry);
-      sharedDetachedVersions.add(entry.getMember().version());
-      compareWithHello();
-    } else if (code == REVOCATION_REQUEST && unsentRevocations == null) {
-      startRevocations();
+      if (membership.acceptEntry(entry)) {
+        peerDigest += peerDigestDerived ? entry.getId() : 0;
+        hasNewEntry = true;
+      } else if (!roster.containsEntry(entry)) {
+        hasIgnoredEntry = true;
+      }
+      if (code == ENTRY) {
+        peerVersion = Math.max(peerVersion, entry.getMember().version());
+      } else if (!entry.getMember().isDelegated()) {
+        sharedDetachedVersions.add(entry.getMember().version());
+      }
+      if (!wasSynchronized) {
+        compareWithHello();
+      }
     } else if (code == GROUP_KEY) {
       GroupKey key = new GroupKey(message.readBytes());
       membership.acceptGroupKey(key);
       peerKeyGeneration = Math.max(peerKeyGeneration, key.getGeneration());
+    } else if (reconciler.onMessage(code, message)) {
+      reconciler.sendQueued(OPENING_BYTES);
     }
   }
 
   @Override
   public boolean sendBulk() {
     boolean sent = sendRecords(session.getBatchBytes());
+    if (reconciler.isActive()) {
+      return sent;
+    }
+    if (reconciledEndCount > 0 && session.getAcknowledgedCount() >= reconciledEndCount) {
+      reconciledEndCount = 0;
+      backlogPending |= session.wasNoteRefused();
+    }
     // The peer has refused the notes that needed the backlog, and a session offers a note once.
-    if (backlogPending && peerVersion >= log.getVersion()) {
+    if (backlogPending && peerVersion >= entries.getVersion()) {
       backlogPending = false;
       backlogEndCount = session.getSentCount();
+    } else if (isBacklogStored() && session.getPlan().isPersistent()) {
+      // A persistent session offers refused notes again by itself.
+      backlogEndCount = 0;
     } else if (isBacklogStored()) {
       session.close();
     }
@@ -98,7 +136,7 @@ final class RosterSync implements Conversation {
 
   @Override
   public boolean isAwaitingReply() {
-    return backlogEndCount > 0;
+    return backlogEndCount > 0 || reconciler.isActive();
   }
 
   @Override
@@ -113,67 +151,105 @@ final class RosterSync implements Conversation {
   }
 
   void sendEntriesUpTo(int version) {
-    while (peerVersion < Math.min(version, log.getVersion())) {
-      sendNextEntry();
+    while (peerVersion < Math.min(version, entries.getVersion())) {
+      sendNextVersion();
     }
-    if (version > log.getVersion()) {
+    if (version > entries.getVersion()) {
       sendDetachedEntries();
     }
   }
 
   void sendDetachedEntries() {
-    for (int version : membership.listDetachedVersions()) {
+    for (int version : entries.listDetachedVersions()) {
       if (version > peerVersion && sharedDetachedVersions.add(version)) {
-        sendDetachedEntry(log.getEntry(version));
+        listProgramEntries(version).forEach(this::sendDetachedEntry);
       }
     }
   }
 
   void sendDetachedEntry(RosterEntry entry) {
-    session.send(
-        Channel.ROSTER,
-        new ByteWriter().writeVarint(DETACHED_ENTRY).writeBytes(entry.getEncoded()));
-  }
-
-  private void startRevocations() {
-    unsentRevocations = membership.iterateRevocations();
-    sendRevocations(OPENING_BYTES);
-  }
-
-  /** Returns the size of the sent entries. */
-  private int sendRevocations(int maxBytes) {
-    int sentBytes = 0;
-    while (unsentRevocations != null && unsentRevocations.hasNext() && sentBytes < maxBytes) {
-      RosterEntry entry = unsentRevocations.next();
-      sendDetachedEntry(entry);
-      sentBytes += entry.getEncoded().length;
+    if (peerHello.rosterDigest() != null || !entry.getMember().isDelegated()) {
+      session.send(Channel.ROSTER, encodeDetachedEntry(entry));
     }
-    return sentBytes;
   }
 
-  /** Returns the size of the message. */
-  private int sendNextEntry() {
-    ByteWriter message = encodeEntry(log.getEntry(++peerVersion));
-    int sizeBytes = message.size();
-    session.send(Channel.ROSTER, message);
+  /** Returns the size of the messages. */
+  private int sendNextVersion() {
+    int sizeBytes = 0;
+    for (RosterEntry entry : listProgramEntries(++peerVersion)) {
+      ByteWriter message = new ByteWriter().writeVarint(ENTRY).writeBytes(entry.getEncoded());
+      sizeBytes += message.size();
+      session.send(Channel.ROSTER, message);
+      peerDigest += entry.getId();
+    }
     return sizeBytes;
   }
 
-  private boolean sendRecords(int maxBytes) {
-    int sentBytes = sendRevocations(maxBytes);
-    while (peerVersion < log.getVersion() && sentBytes < maxBytes) {
-      sentBytes += sendNextEntry();
+  private List<RosterEntry> listProgramEntries(int version) {
+    List<RosterEntry> found = new ArrayList<>();
+    for (int position :
+        entries.listPositions(EntrySet.getFirstKey(version), EntrySet.getFirstKey(version + 1))) {
+      if (!roster.getLog().readMember(position).isDelegated()) {
+        found.add(roster.getLog().readEntry(position));
+      }
     }
+    return found;
+  }
+
+  private boolean sendRecords(int maxBytes) {
+    int sentBytes = withdrawalSync == null ? 0 : withdrawalSync.sendQueued(maxBytes);
+    while (peerVersion < entries.getVersion() && sentBytes < maxBytes) {
+      sentBytes += sendNextVersion();
+    }
+    if (peerHello.rosterDigest() != null
+        && peerVersion == entries.getVersion()
+        && !reconciler.isActive()) {
+      if (peerDigest == entries.getDigest()) {
+        markSynchronized();
+      } else {
+        reconciler.startExchange();
+      }
+    }
+    sentBytes += reconciler.sendQueued(maxBytes);
     return sendGroupKey() || sentBytes > 0;
+  }
+
+  private void derivePeerDigest() {
+    peerDigest = entries.getDigest();
+    peerDigestDerived = true;
+    hasIgnoredEntry = false;
+    hasNewEntry = false;
+  }
+
+  private void markSynchronized() {
+    peerDigestDerived = true;
+    if (!wasSynchronized) {
+      wasSynchronized = true;
+      recordWitness();
+    }
+  }
+
+  private void onReconciled() {
+    if (reconciler.takeSentEntryCount() > 0) {
+      reconciledEndCount = session.getSentCount();
+    }
+    if (hasIgnoredEntry && hasNewEntry) {
+      reconciler.startExchange();
+      session.requestPoll();
+    } else {
+      markSynchronized();
+    }
   }
 
   /** The key follows the withdrawals that it excludes, so the peer commits it no earlier. */
   private boolean sendGroupKey() {
-    GroupKey key = log.findGroupKey();
+    GroupKey key = roster.getLog().findGroupKey();
     if (key == null
         || key.getGeneration() <= peerKeyGeneration
-        || key.getRosterVersion() > Math.min(peerVersion, log.getVersion())
-        || membership.findWithdrawal(session.getPeer()) != null) {
+        || key.getRosterVersion() > Math.min(peerVersion, entries.getVersion())
+        || (peerHello.rosterDigest() != null
+            && (reconciler.isActive() || peerDigest != entries.getDigest()))
+        || session.isPeerWithdrawn(membership)) {
       return false;
     }
     peerKeyGeneration = key.getGeneration();
@@ -182,21 +258,25 @@ final class RosterSync implements Conversation {
     return true;
   }
 
-  /** Records the peer as a witness once this device has its entries, or else detects a fork. */
+  /** Records the peer as a witness if its hello proves that this device has all its entries. */
   private void compareWithHello() {
-    // An older peer compares once it has caught up, unless this digest is 0.
-    boolean comparable =
-        membership.getRevocationDigest() == 0
-            ? log.getVersion() >= peerHello.rosterVersion()
-            : log.getVersion() == peerHello.rosterVersion();
-    if (comparable
-        && peerHello.revocationDigest() != 0
-        && peerHello.revocationDigest() != membership.getRevocationDigest()) {
-      if (unsentRevocations == null) {
-        session.send(Channel.ROSTER, new ByteWriter().writeVarint(REVOCATION_REQUEST));
-        startRevocations();
+    Long helloDigest = peerHello.rosterDigest();
+    if (entries.getVersion() < peerHello.rosterVersion()) {
+      return;
+    } else if (helloDigest == null && withdrawalSync == null) {
+      withdrawalSync = new WithdrawalSync(roster, session);
+      if (withdrawalSync.hasPeerWithdrawals()) {
+        recordWitness();
       }
-    } else if (!peerHello.rosterInDoubt() && log.getVersion() >= peerHello.rosterVersion()) {
+    } else if (helloDigest != null
+        && !reconciler.isActive()
+        && helloDigest == entries.computeDigestUpTo(peerHello.rosterVersion())) {
+      recordWitness();
+    }
+  }
+
+  private void recordWitness() {
+    if (!peerHello.rosterInDoubt()) {
       membership.recordWitness(session.getPeer());
     }
   }

@@ -1,47 +1,57 @@
 package org.vikela.core.session;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.DeviceClock;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.LinkClass;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * An authenticated, encrypted, ordered exchange of messages with one peer. It closes by itself when
- * both ends are idle and no message is in flight, because an open link costs energy.
+ * An authenticated, encrypted, ordered exchange of messages with one peer. A local one closes by
+ * itself when both ends are idle and no message is in flight, because an open link costs energy.
  */
 public final class Session {
   /** The limit on one message, padding included. */
   private static final int MAX_MESSAGE_BYTES = Frame.MAX_UNICAST_BYTES - 64;
 
   private final Handshake.Result handshake;
-  private final long linkId;
+  private final Link link;
   private final FramePacker packer;
   private final Map<Channel, Conversation> conversations = new EnumMap<>(Channel.class);
 
   private @Nullable SessionPlan plan;
 
   private final BatchSizer batchSizer;
-  private final boolean uplink;
   private final DeviceClock clock;
 
   private long sentCount;
+  private long flushedCount;
   private long receivedCount;
   private long acknowledgedCount;
 
   /** The received count with which this end last announced that it was idle, or -1. */
   private long announcedIdleCount = -1;
 
+  /** The sum of the sent and received counts at the last {@link Conversation#onIdle}. */
+  private long reportedIdleCount;
+
+  private Runnable commitProver = () -> {};
   private boolean peerIdle;
+  private boolean quiescent;
   private boolean flushNeeded = true;
   private boolean closing;
+  private boolean noteRefused;
   private boolean attachmentsStarted;
   private boolean progressMade;
 
@@ -56,9 +66,8 @@ public final class Session {
   Session(Link link, Handshake.Result handshake, DeviceClock clock) {
     this.clock = clock;
     this.handshake = handshake;
-    linkId = link.getId();
-    uplink = link.isUplink();
-    batchSizer = new BatchSizer(uplink);
+    this.link = link;
+    batchSizer = new BatchSizer(link.isBetweenSites());
     packer = new FramePacker(link, handshake.keys().outbound());
   }
 
@@ -68,6 +77,10 @@ public final class Session {
 
   public long getPeerIncarnation() {
     return handshake.hello().incarnation();
+  }
+
+  boolean isPeerWithdrawn(Membership membership) {
+    return !membership.listWithdrawalProof(getPeer().index(), handshake.peerKey()).isEmpty();
   }
 
   public int getPeerRosterVersion() {
@@ -89,6 +102,15 @@ public final class Session {
     return sync != null && sync.sendBulk();
   }
 
+  /**
+   * Gives this step's batch to the channels after {@code channel}, and returns whether they sent
+   * one.
+   */
+  public boolean sendBatchAfter(Channel channel) {
+    List<Channel> order = Channel.BULK_ORDER;
+    return pollBulk(order.subList(order.indexOf(channel) + 1, order.size()));
+  }
+
   /** Sends the roster entries that follow a missing one, before any later message. */
   public void sendDetachedRosterEntries() {
     if (conversations.get(Channel.ROSTER) instanceof RosterSync sync) {
@@ -107,6 +129,24 @@ public final class Session {
     return Objects.requireNonNull(plan);
   }
 
+  /**
+   * Returns a number that changes whenever a record that is sent once in a session may be sent
+   * again: never in a local session, and each minute or hour in another, whose peer may since have
+   * dropped the first.
+   */
+  public long getRepeatPeriod() {
+    return switch (getPlan().linkClass()) {
+      case LOCAL -> 0;
+      case METERED -> clock.getMonotonicMicros() / Micros.MINUTE;
+      case NARROWBAND -> clock.getMonotonicMicros() / Micros.HOUR;
+    };
+  }
+
+  /** Returns a time on the age clock by which the peer had sent the message that is being read. */
+  public long getMessageStampMicros() {
+    return Math.min(clock.getAgeMicros(), link.getFrameStampMicros());
+  }
+
   /** Returns a random number that is equal at both ends. */
   public long getId() {
     return handshake.keys().sessionId();
@@ -114,12 +154,7 @@ public final class Session {
 
   /** Returns how many bytes the next bulk batch should have: what the link moves in 0.5 s. */
   public int getBatchBytes() {
-    return batchSizer.getBatchBytes();
-  }
-
-  /** Returns whether the peer is at another site, behind a link whose bytes are paid for. */
-  public boolean isUplink() {
-    return uplink;
+    return plan == null ? batchSizer.getBatchBytes() : batchSizer.getBatchBytes(plan.byteBudget());
   }
 
   /** Returns whether this end opened first. Exactly one did; it is usually the one that dialled. */
@@ -129,7 +164,9 @@ public final class Session {
 
   /** Returns the version of {@code channel} that both ends speak, or 0 if it stays closed. */
   private int getVersion(Channel channel) {
-    return handshake.hello().selectVersion(channel);
+    return Channel.getVersionsByCode(link.getLinkClass()).containsKey(channel.getCode())
+        ? handshake.hello().selectVersion(channel)
+        : VersionRange.NO_VERSION;
   }
 
   /** Sends a control message after this step's commit. The caller gives up {@code message}. */
@@ -173,7 +210,24 @@ public final class Session {
     if (message.payloadBytes() > 0) {
       progressCount = Math.min(progressCount, sentCount);
     }
-    flushNeeded = true;
+    requestPoll();
+  }
+
+  /**
+   * Leaves the peer of a metered session a proof of this step's commit, before any later message.
+   * It is for a message that reveals a commit which no restore may undo unnoticed.
+   */
+  public void proveCommit() {
+    commitProver.run();
+  }
+
+  public void setCommitProver(Runnable prover) {
+    commitProver = prover;
+  }
+
+  /** Returns whether a message waits for the end of this step. */
+  public boolean hasQueuedMessage() {
+    return !packer.isEmpty();
   }
 
   /** Starts a new frame, so that the messages sent so far do not wait for later ones. */
@@ -194,6 +248,7 @@ public final class Session {
   /** Polls {@code sendBulk} and {@code isBusy} at the end of this step. */
   public void requestPoll() {
     flushNeeded = true;
+    link.requestFlush();
   }
 
   /**
@@ -210,10 +265,19 @@ public final class Session {
     progressMade = true;
   }
 
+  /** Records that the peer refused a note, as it does if it lacks the sender's roster entry. */
+  public void recordNoteRefusal() {
+    noteRefused = true;
+  }
+
+  boolean wasNoteRefused() {
+    return noteRefused;
+  }
+
   /** Closes the link after the messages sent so far. */
   public void close() {
     closing = true;
-    flushNeeded = true;
+    requestPoll();
   }
 
   Hello getPeerHello() {
@@ -233,16 +297,16 @@ public final class Session {
   }
 
   /** Returns whether either end is known to have stored data from the other. */
-  boolean hasMadeProgress() {
+  public boolean hasMadeProgress() {
     return progressMade;
   }
 
-  boolean hasUrgentWork() {
+  public boolean hasUrgentWork() {
     return anyConversation(Conversation::hasUrgentWork);
   }
 
   long getLinkId() {
-    return linkId;
+    return link.getId();
   }
 
   long getBacklogBytes() {
@@ -271,14 +335,14 @@ public final class Session {
   void onFrame(byte[] frame) {
     ByteReader reader = handshake.keys().inbound().decryptToView(frame);
     long status = reader.readVarint();
-    acknowledgedCount = Math.min(sentCount, status >>> 1);
+    acknowledgedCount = Math.max(acknowledgedCount, Math.min(sentCount, status >>> 1));
     if (acknowledgedCount >= progressCount) {
       progressMade |= payloadAcknowledged;
       payloadAcknowledged = true;
       progressCount = sentCount + 1;
     }
     peerIdle = (status & 1) != 0;
-    flushNeeded = true;
+    requestPoll();
     while (reader.hasRemaining() && !closing) {
       dispatchMessage(Channel.findByCode(reader.readVarint()), reader.readSection());
       receivedCount++;
@@ -291,7 +355,19 @@ public final class Session {
 
   void onSendCompleted() {
     batchSizer.recordCompletion(clock.getMonotonicMicros());
-    flushNeeded = true;
+    requestPoll();
+  }
+
+  /**
+   * Records that a narrowband peer has handled every frame. Its link says so, which saves a frame
+   * that would state only the received count.
+   */
+  void onFramesHandled() {
+    acknowledgedCount = flushedCount;
+    while (batchSizer.getInFlightCount() > 0) {
+      batchSizer.recordCompletion(clock.getMonotonicMicros());
+    }
+    requestPoll();
   }
 
   boolean isFlushNeeded() {
@@ -313,21 +389,43 @@ public final class Session {
    * @param sendWindow the limit on bulk batches in flight
    */
   boolean flush(int sendWindow) {
-    boolean bulkSent = !closing && batchSizer.getInFlightCount() < sendWindow && pollBulk();
+    boolean bulkSent =
+        !closing && batchSizer.getInFlightCount() < sendWindow && pollBulk(Channel.BULK_ORDER);
     if (bulkSent) {
       batchSizer.recordSend(packer.getQueuedBytes(), clock.getMonotonicMicros(), sendWindow);
     }
     boolean idle = batchSizer.getInFlightCount() == 0 && !anyConversation(Conversation::isBusy);
     flushNeeded = bulkSent && batchSizer.getInFlightCount() < sendWindow;
-    if (idle && peerIdle && isAcknowledged()) {
-      closing = true;
-    }
+    quiescent = idle && isComplete();
+    // The session of a dial that crossed another closes without a plan.
+    closing |= quiescent && link.getLinkClass() == LinkClass.LOCAL;
+    // A busy hub may have queued the earlier frames as routine, so even an empty one tells it.
+    boolean urgencyStarted =
+        link.getLinkClass() == LinkClass.METERED
+            && link.isInitiator()
+            && link.updateUrgency(hasUrgentWork());
     // The closing end also reports its received count, so that both ends know the outcome.
-    if (bulkSent || !packer.isEmpty() || (idle && announcedIdleCount != receivedCount)) {
+    boolean countDue =
+        idle && announcedIdleCount != receivedCount && link.getLinkClass() != LinkClass.NARROWBAND;
+    if (bulkSent || !packer.isEmpty() || countDue || (urgencyStarted && !isAcknowledged())) {
+      flushedCount = sentCount;
       packer.flush(receivedCount, idle, getBatchBytes());
       announcedIdleCount = idle ? receivedCount : -1;
     }
+    if (quiescent && !closing && receivedCount + sentCount != reportedIdleCount) {
+      reportedIdleCount = receivedCount + sentCount;
+      conversations.values().forEach(Conversation::onIdle);
+    }
     return bulkSent;
+  }
+
+  /** Returns whether neither end had anything to say or to wait for at the end of the last step. */
+  public boolean isQuiescent() {
+    return quiescent && isComplete();
+  }
+
+  long getReceivedCount() {
+    return receivedCount;
   }
 
   void onClosed() {
@@ -349,8 +447,8 @@ public final class Session {
     }
   }
 
-  private boolean pollBulk() {
-    for (Channel channel : Channel.BULK_ORDER) {
+  private boolean pollBulk(List<Channel> channels) {
+    for (Channel channel : channels) {
       Conversation conversation = conversations.get(channel);
       if (conversation != null && conversation.sendBulk()) {
         return true;

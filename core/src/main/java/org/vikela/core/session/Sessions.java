@@ -19,10 +19,14 @@ import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.platform.LinkClass;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
 
-/** Turns neighbors into links and links into sessions, at most one for each peer. */
+/**
+ * Turns neighbors into local links and those into sessions, at most one for each peer. Other
+ * sessions run the same protocols, and are in the {@link UplinkTable} or {@link NarrowbandTable}.
+ */
 public final class Sessions {
   private final Discovery discovery;
   private final Kernel kernel;
@@ -35,6 +39,8 @@ public final class Sessions {
   private final Map<Integer, Session> sessionsByPeer = new LinkedHashMap<>();
   private final Set<Neighbor> uplinkNeighbors = new LinkedHashSet<>();
   private final CommitBackoff commitBackoff;
+  private final UplinkTable uplinks;
+  private final NarrowbandTable narrowband;
 
   /** The peers whose sessions ended in a step that has not committed yet. */
   private final Set<Integer> uncommittedPeers = new LinkedHashSet<>();
@@ -48,6 +54,8 @@ public final class Sessions {
     this.membership = membership;
     this.kernel = kernel;
     dialer = new Dialer(kernel, discovery, commitBackoff);
+    uplinks = new UplinkTable(kernel, membership, errorLog, protocols);
+    narrowband = new NarrowbandTable(kernel, membership, errorLog, protocols);
     RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
     int channelCount = wifi == null ? 1 : wifi.channelCount();
     policy = session -> kernel.getRandom().nextInt(channelCount);
@@ -66,7 +74,7 @@ public final class Sessions {
     kernel.addCommitListener(uncommittedPeers::clear);
     membership.addListener(this::onMemberChanged);
     membership.addMoveListener(this::onSelfMoved);
-    membership.addSettingsListener(this::announceRoster);
+    membership.addEntryListener(this::announceRoster);
   }
 
   public Neighborhood getNeighborhood() {
@@ -85,11 +93,28 @@ public final class Sessions {
     this.policy = policy;
   }
 
+  public UplinkTable getUplinks() {
+    return uplinks;
+  }
+
+  public NarrowbandTable getNarrowband() {
+    return narrowband;
+  }
+
+  /** Returns the monotonic time before which no uplink is dialled, because commits have failed. */
+  public long getUplinkRetryMicros() {
+    return commitBackoff.getRetryMicros(CommitBackoff.UPLINKS);
+  }
+
+  /** Returns the local sessions. */
   public Collection<Session> getOpenSessions() {
     return Collections.unmodifiableCollection(sessionsByPeer.values());
   }
 
-  /** Returns the roster indexes of the neighbors whose latest session was over an uplink. */
+  /**
+   * Returns the roster indexes of the neighbors whose latest session was over an uplink of release
+   * 0.5.0.
+   */
   public List<Integer> listUplinkPeers() {
     uplinkNeighbors.removeIf(neighbor -> !neighbor.isPresent());
     List<Integer> indexes = new ArrayList<>();
@@ -164,17 +189,27 @@ public final class Sessions {
       if (getNeighborhood().recordAdvert(advert)) {
         dialer.onRosterDiffers(advert.address());
       }
-    } else if (event instanceof RadioEvent.FramesReceived received) {
+    } else if (!uplinks.onEvent(event) && !narrowband.getModems().onEvent(event)) {
+      onLocalEvent(event);
+    }
+  }
+
+  private void onLocalEvent(RadioEvent event) {
+    if (event instanceof RadioEvent.FramesReceived received) {
       withConnection(
           received.linkId(),
-          connection -> connection.onFrames(received.frames(), this::openSession));
+          connection ->
+              connection.onFrames(
+                  received.frames(), session -> openSession(connection.getLink(), session)));
     } else if (event instanceof RadioEvent.SendCompleted completed) {
       withConnection(completed.linkId(), Connection::onSendCompleted);
     } else if (event instanceof RadioEvent.LinkProgressed progressed) {
       withConnection(progressed.linkId(), Connection::onProgress);
     } else if (event instanceof RadioEvent.LinkOpened opened) {
       dialer.onLinkOpened(opened);
-      connections.put(opened.linkId(), new Connection(kernel, membership, errorLog, opened));
+      connections.put(
+          opened.linkId(),
+          new Connection(kernel, membership, errorLog, new Link(opened), frames -> {}));
     } else if (event instanceof RadioEvent.LinkClosed closed) {
       withConnection(closed.linkId(), this::remove);
     } else if (event instanceof RadioEvent.ConnectFailed failed) {
@@ -199,11 +234,18 @@ public final class Sessions {
     }
     keepLinkFree();
     // Flushing or closing one session can give another something to send.
-    boolean flushNeeded = !connections.isEmpty();
+    boolean flushNeeded =
+        !connections.isEmpty() || uplinks.isFlushNeeded() || narrowband.isFlushNeeded();
     while (flushNeeded) {
       new ArrayList<>(connections.values()).forEach(this::flushConnection);
-      flushNeeded = connections.values().stream().anyMatch(Connection::isFlushNeeded);
+      uplinks.flush();
+      narrowband.flush();
+      flushNeeded =
+          uplinks.isFlushNeeded()
+              || narrowband.isFlushNeeded()
+              || connections.values().stream().anyMatch(Connection::isFlushNeeded);
     }
+    narrowband.getModems().flush();
     if (wifiGroup != null) {
       wifiGroup.leaveIfUnused();
     }
@@ -217,6 +259,9 @@ public final class Sessions {
   /** Delays the next dial to each peer of the step that failed. Only the device calls this. */
   public void onCommitFailed() {
     uncommittedPeers.addAll(sessionsByPeer.keySet());
+    if (uplinks.hasBeenUsed()) {
+      uncommittedPeers.add(CommitBackoff.UPLINKS);
+    }
     long nowMicros = kernel.getClock().getMonotonicMicros();
     uncommittedPeers.forEach(index -> commitBackoff.recordFailure(index, nowMicros));
   }
@@ -238,7 +283,7 @@ public final class Sessions {
     }
   }
 
-  private void openSession(Session session) {
+  private void openSession(Link link, Session session) {
     Session previous = sessionsByPeer.get(session.getPeer().index());
     if (previous != null && !shouldReplace(previous, session)) {
       session.close();
@@ -251,7 +296,7 @@ public final class Sessions {
     sessionsByPeer.put(session.getPeer().index(), session);
     dialer.onSessionOpened(session);
     Neighbor neighbor = dialer.getPeer(session.getPeer()).getNeighbor();
-    if (session.isUplink()) {
+    if (link.isBetweenSites()) {
       uplinkNeighbors.add(neighbor);
     } else {
       uplinkNeighbors.remove(neighbor);
@@ -259,7 +304,14 @@ public final class Sessions {
     boolean crowded = dialer.isCrowded();
     boolean directOnly = dialer.isDirectOnly(session.getLinkId());
     session.open(
-        new SessionPlan(crowded, directOnly, policy.createAdmission(session, crowded)), protocols);
+        new SessionPlan(
+            LinkClass.LOCAL,
+            link.isBetweenSites(),
+            crowded,
+            directOnly,
+            policy.createAdmission(session, crowded),
+            ByteBudget.UNLIMITED),
+        protocols);
   }
 
   /**
@@ -272,8 +324,9 @@ public final class Sessions {
   }
 
   private void onMemberChanged(Member member) {
-    abortSessions(session -> member.withdrawsHandset(session.getPeer()));
-    announceRoster();
+    abortSessions(
+        session ->
+            member.index() == session.getPeer().index() && session.isPeerWithdrawn(membership));
   }
 
   /**

@@ -33,6 +33,8 @@ final class WitnessConversation implements Conversation {
   /** Has the proof of a commit that was made during the session. */
   private static final int UPDATE_CODE = 2;
 
+  private static final long METERED_INTERVAL_MICROS = 10 * Micros.MINUTE;
+
   private static final int PROOF_TAG = 1;
   private static final int READING_TAG = 2;
   private static final int ELAPSED_SECONDS_TAG = 3;
@@ -45,6 +47,7 @@ final class WitnessConversation implements Conversation {
   private byte @Nullable [] peerReading;
   private boolean answerSent;
   private long provedCommitNumber;
+  private long provedMicros;
 
   WitnessConversation(Kernel kernel, Witnesses witnesses, Session session) {
     this.kernel = kernel;
@@ -60,6 +63,9 @@ final class WitnessConversation implements Conversation {
       }
     }
     session.send(Channel.WITNESS, query);
+    if (session.getPlan().isPersistent()) {
+      session.setCommitProver(this::sendUpdate);
+    }
   }
 
   @Override
@@ -74,17 +80,33 @@ final class WitnessConversation implements Conversation {
     }
   }
 
-  /** Keeps the peer's proof current, so that it also covers what this session has committed. */
+  /**
+   * Keeps the peer's proof current, so that it also covers what this session has committed. A
+   * persistent session has its own calls of {@link Session#proveCommit}, and otherwise adds a proof
+   * only to a frame that leaves anyway, and seldom.
+   */
   @Override
   public boolean sendBulk() {
-    if (answerSent
-        && kernel.getTransaction().isCommitRequired()
-        && provedCommitNumber <= kernel.getCommitNumber()) {
+    if (session.getPlan().isPersistent()
+        ? session.hasQueuedMessage()
+            && kernel.getClock().getMonotonicMicros() >= provedMicros + METERED_INTERVAL_MICROS
+        : kernel.getTransaction().isCommitRequired()) {
+      sendUpdate();
+    }
+    return false;
+  }
+
+  private void sendUpdate() {
+    if (answerSent && provedCommitNumber < getNextCommitNumber()) {
       ByteWriter update = new ByteWriter().writeByte(UPDATE_CODE);
       writeProof(new FieldWriter(update));
       session.send(Channel.WITNESS, update);
     }
-    return false;
+  }
+
+  /** Returns the number of the last commit that is durable when this step's frames leave. */
+  private long getNextCommitNumber() {
+    return kernel.getCommitNumber() + (kernel.getTransaction().isCommitRequired() ? 1 : 0);
   }
 
   private void answerQuery(FieldReader query) {
@@ -119,8 +141,8 @@ final class WitnessConversation implements Conversation {
 
   private void writeProof(FieldWriter fields) {
     fields.writeBytes(PROOF_TAG, witnesses.createProof());
-    provedCommitNumber =
-        kernel.getCommitNumber() + (kernel.getTransaction().isCommitRequired() ? 1 : 0);
+    provedCommitNumber = getNextCommitNumber();
+    provedMicros = kernel.getClock().getMonotonicMicros();
   }
 
   private void saveMeeting(byte[] reading, FieldReader message) {

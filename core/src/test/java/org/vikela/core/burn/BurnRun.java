@@ -1,5 +1,6 @@
 package org.vikela.core.burn;
 
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -18,6 +19,7 @@ final class BurnRun {
   private final PromiseMonitor monitor;
   private final HandoverCutter cutter;
   private boolean cancelsNotes;
+  private @Nullable HubWorkload hubs;
   private final ManualWorkload manual;
 
   BurnRun(long seed) {
@@ -39,6 +41,10 @@ final class BurnRun {
     cancelsNotes = true;
   }
 
+  void enableHubs(long seed) {
+    hubs = new HubWorkload(world, getAuthority(), seed);
+  }
+
   World getWorld() {
     return world;
   }
@@ -49,6 +55,10 @@ final class BurnRun {
 
   TestAuthority getAuthority() {
     return faults.getAuthority();
+  }
+
+  TestAuthority addLaptop(String name) {
+    return faults.addLaptop(name);
   }
 
   /** Most actions follow within milliseconds, so they fall inside the sessions of earlier ones. */
@@ -70,6 +80,9 @@ final class BurnRun {
         default -> faults.injectFault();
       }
       manual.runRandomCall();
+      if (hubs != null) {
+        hubs.runRandomAction();
+      }
       long maxIdleMicros =
           network.getNowMicros() < gatheringEndMicros ? 3 * Micros.MINUTE : Micros.DAY;
       boolean idle = world.random.nextInt(4) == 0;
@@ -90,11 +103,27 @@ final class BurnRun {
 
   /** Returns a digest of every commit and frame of the run. */
   byte[] verifyProgress() {
+    if (hubs != null) {
+      hubs.stopFaults();
+    }
     faults.stopFaults();
+    if (hubs != null) {
+      new ProgressCheck(world, notes, files, fileChecker).verifyProgressOverHubs(hubs);
+    }
     new ProgressCheck(world, notes, files, fileChecker).verifyProgress();
     FleetCheck.verifyReportsArrive(world, getAuthority());
     manual.importAllFiles();
     return monitor.finishTraceDigest();
+  }
+
+  /** Ends all faults, and verifies what narrowband links alone must deliver. */
+  void verifyProgressOverGateways(GatewayWorkload gateways) {
+    if (hubs != null) {
+      hubs.stopFaults();
+    }
+    faults.stopFaults();
+    getAuthority().pushRoster(world.listEnrolled().toArray(TestDevice[]::new));
+    gateways.verifyProgress(notes);
   }
 
   void verifyProgressWithoutReboot() {

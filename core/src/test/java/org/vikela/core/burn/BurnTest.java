@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.FaultyStore;
 import org.vikela.core.testing.TestRadio;
 
@@ -28,6 +29,12 @@ class BurnTest {
   static final int ACTION_COUNT = 150;
   private static final int EXHAUSTIVE_ACTION_COUNT = 25;
   private static final long EXHAUSTIVE_SEED = 3;
+
+  @Test
+  @ExpectedToFail(message = "headquarters has no new report")
+  void fleetReportsResumeAfterTheFaultsOfSeed6300061() {
+    runSeed(6_300_061);
+  }
 
   @Test
   void promisesHoldUnderRandomFaults() {
@@ -131,7 +138,11 @@ class BurnTest {
   void soleReceiptInTheStepOfARemovalIsTruthful() {
     assertThat(FacilityRun.runSeed(611)).isNotEmpty();
     assertThat(FacilityRun.runSeed(165)).isNotEmpty();
-    assertThat(FacilityRun.runSeed(2_309)).containsKey("sole receipt in the step of a removal");
+    assertThat(FacilityRun.runSeed(2_309)).isNotEmpty();
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(FacilityRun.runSeedWithSoleReceipt(seed))
+          .containsKey("sole receipt in the step of a removal");
+    }
   }
 
   /** The checker once rejected a sole receipt in this seed. */

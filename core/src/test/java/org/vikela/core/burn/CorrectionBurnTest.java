@@ -40,6 +40,12 @@ class CorrectionBurnTest {
         "restored with the counter");
   }
 
+  /** In the first seed a member once copied an edit before the fact that marks its original. */
+  @Test
+  void copiedEditMarksItsOriginal() {
+    BurnTest.runSeedsUntil("EDIT shown", 300_038, FacilityRun::runSeedWithCorrections);
+  }
+
   private static Map<String, Long> runPersonalSeed(long seed) {
     try {
       BurnRun run = new BurnRun(seed);

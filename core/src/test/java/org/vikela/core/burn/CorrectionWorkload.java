@@ -217,7 +217,10 @@ final class CorrectionWorkload implements NetworkObserver {
         services -> {
           CopyBuffer buffer =
               new CopyBuffer(
-                  Internals.getKernel(services), sender.getIndex(), true, new ChangeQueue());
+                  Internals.getKernel(services),
+                  services.membership().getOwnIndexes(),
+                  true,
+                  new ChangeQueue());
           for (Copy copy : buffer.listCopies(stored -> stored.getMessageId() == messageId)) {
             buffer.setTokenCount(copy, 1, CopyHeld.Cause.DROPPED, CopyHeld.NO_PEER);
           }

@@ -25,6 +25,8 @@ import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.RumorLog;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.NetworkObserver;
@@ -35,7 +37,7 @@ final class FacilityChecker implements NetworkObserver {
   private static final long MAX_GRACE_MICROS = 3 * Micros.DAY;
 
   /** A carrier sweeps every 4 hours, and commits the result within 8 more. */
-  private static final long CLEANUP_MICROS = 12 * Micros.HOUR;
+  static final long CLEANUP_MICROS = 12 * Micros.HOUR;
 
   final FacilityAttachmentChecker attachments;
   final LossWarningChecker warnings;
@@ -194,8 +196,12 @@ final class FacilityChecker implements NetworkObserver {
    * gives the exact limit, and {@code idleMicros} bounds it in true time.
    */
   boolean isInGracePeriod(TestDevice device, StoredCopy copy, long idleMicros) {
+    if (StatusWorkload.isUnexpiredStatus(device, copy)) {
+      return true;
+    }
     FacilityNote note = notesByCopyId.get(copy.messageId());
-    if (note == null || !hasGracePeriod(device, note)) {
+    if (note == null
+        || !(hasGracePeriod(device, note) || isReceiptedFragment(device, copy, note))) {
       return false;
     }
     long ttlMicros = note.request.ttlMicros();
@@ -208,6 +214,17 @@ final class FacilityChecker implements NetworkObserver {
                 stored ->
                     stored.getMessageId() == copy.messageId()
                         && ageMicros < stored.getExpiryMicros() + allowanceMicros);
+  }
+
+  /** A carrier cannot know that no member has shown the note of a fragment that one has. */
+  private boolean isReceiptedFragment(TestDevice device, StoredCopy copy, FacilityNote note) {
+    return !device.equals(note.sender)
+        && copy.messageId() != note.messageId
+        && device.read(
+            services ->
+                new RumorLog(Internals.getKernel(services), MessageTables.RECEIPT, 1)
+                        .find(copy.messageId())
+                    != null);
   }
 
   /** An enrolled sender has met the members, so only a revoked one can retain an unshown note. */
@@ -374,7 +391,7 @@ final class FacilityChecker implements NetworkObserver {
     for (int version = Objects.requireNonNull(membership.findFacility(facility)).version();
         version > 0;
         version--) {
-      Member entry = authority.getRoster().getLog().getEntry(version).getMember();
+      Member entry = authority.getRoster().getLog().readMember(version - 1);
       if (entry.index() == facility) {
         boolean single = Objects.requireNonNull(entry.facility()).memberIndexes().size() < 2;
         if (single || version <= firstVersion) {

@@ -2,14 +2,11 @@ package org.vikela.core.burn;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
@@ -18,17 +15,12 @@ import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
-import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.message.api.StoredCopy;
-import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.session.LaterRelease;
-import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -48,6 +40,7 @@ final class FacilityRun {
   final World world;
   final FaultInjector faults;
   final FacilityChecker checker;
+  @Nullable GatewayWorkload gateways;
   private final TestNetwork network;
   private final ProgramAuthority authority;
   private final int facilityIndex;
@@ -58,6 +51,8 @@ final class FacilityRun {
   private boolean cancelsNotes;
   private @Nullable DisputeWorkload disputes;
   private @Nullable CorrectionWorkload corrections;
+  private @Nullable HubWorkload hubs;
+  private @Nullable StatusWorkload statuses;
   private boolean hasRetention;
   private final ManualWorkload manual;
 
@@ -117,13 +112,87 @@ final class FacilityRun {
         });
   }
 
+  /** Has cancellations, and in every other seed corrections and a retention period. */
+  static Map<String, Long> runSeedWithHubs(long seed) {
+    return runConfigured(
+        seed,
+        run -> {
+          run.cancelsNotes = true;
+          if (seed % 2 == 0) {
+            run.corrections = new CorrectionWorkload(run.world, seed, true);
+            run.hasRetention = true;
+            run.authority.setSettings(new ProgramSettings(RETENTION_SECONDS));
+          }
+          run.hubs = new HubWorkload(run.world, run.faults.getAuthority(), seed);
+        });
+  }
+
+  /** The seeds have disputed retractions, corrections with retention, and hubs in turn. */
+  static Map<String, Long> runSeedWithStatuses(long seed) {
+    return runConfigured(
+        seed,
+        run -> {
+          if (seed % 3 == 0) {
+            run.disputes = new DisputeWorkload(run, seed);
+            run.network.addObserver(run.disputes);
+          } else if (seed % 3 == 1) {
+            run.corrections = new CorrectionWorkload(run.world, seed, true);
+            run.hasRetention = true;
+            run.authority.setSettings(new ProgramSettings(RETENTION_SECONDS));
+            run.faults
+                .getAuthority()
+                .pushRoster(run.network.getDevices().toArray(TestDevice[]::new));
+          } else {
+            run.hubs = new HubWorkload(run.world, run.faults.getAuthority(), seed);
+          }
+          run.statuses = new StatusWorkload(run, seed);
+          run.network.addObserver(run.statuses);
+        });
+  }
+
+  /** Has cancellations, and in every other seed corrections. */
+  static Map<String, Long> runSeedWithGateways(long seed) {
+    return runConfigured(
+        seed,
+        run -> {
+          run.cancelsNotes = true;
+          run.corrections = seed % 2 == 0 ? new CorrectionWorkload(run.world, seed, true) : null;
+          run.gateways = new GatewayWorkload(run.world, seed);
+        });
+  }
+
+  /** Starts with one roster import that makes the sender of a waiting note the only member. */
+  static Map<String, Long> runSeedWithSoleReceipt(long seed) {
+    return runConfigured(seed, FacilityRun::replaceMembersByASender);
+  }
+
+  private void replaceMembersByASender() {
+    TestDevice sender = faults.getAuthority().enrollDevice(world.settings);
+    List<TestDevice> formerMembers = listMembers();
+    sendNote(sender, NoteWorkload.MAX_TTL_MICROS);
+    addMember(sender);
+    String soleReceipt = "replication " + Replication.SINGLE_MEMBER;
+    boolean hadSoleReceipt = world.eventCounts.containsKey(soleReceipt);
+    for (TestDevice colleague : formerMembers) {
+      authority.removeFacilityMembers(FACILITY, List.of(colleague.getDeviceId()));
+      checker.warnings.recordRemoval(colleague);
+    }
+    faults.getAuthority().pushRoster(sender);
+    if (!hadSoleReceipt && world.eventCounts.containsKey(soleReceipt)) {
+      world.countEvent("sole receipt in the step of a removal");
+    }
+  }
+
   private static Map<String, Long> runConfigured(long seed, Consumer<FacilityRun> configurer) {
     try {
       FacilityRun run = new FacilityRun(seed);
       configurer.accept(run);
       run.runActions();
       run.verifyProgress();
-      run.verifyGracePeriodEnds();
+      run.createProgressCheck().verifyGracePeriodEnds();
+      if (run.statuses != null) {
+        run.statuses.verifyProgress();
+      }
       return run.world.eventCounts;
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("rerun with -Dburn.facility_seeds=" + seed + ": " + e, e);
@@ -132,7 +201,6 @@ final class FacilityRun {
 
   private void runActions() {
     cutter.setEnabled(true);
-    boolean hadSingleMember = false;
     for (int index = 0; index < ACTION_COUNT; index++) {
       switch (world.random.nextInt(20)) {
         case 0, 1, 2, 3, 4 -> sendRandomNote();
@@ -142,6 +210,12 @@ final class FacilityRun {
         default -> faults.injectFault();
       }
       manual.runRandomCall();
+      if (hubs != null) {
+        hubs.runRandomAction();
+      }
+      if (statuses != null) {
+        statuses.runRandomCall();
+      }
       if (disputes != null) {
         disputes.runRandomCall(notes, (double) index / ACTION_COUNT);
       }
@@ -152,13 +226,6 @@ final class FacilityRun {
       if (index % SENT_DELETION_INTERVAL == 0 && !notes.isEmpty()) {
         deleteSentNote(notes.get(index / 2 % notes.size()));
       }
-      if (!hadSingleMember && listMembers().size() < 2) {
-        hadSingleMember = true;
-        if (world.eventCounts.containsKey("replication " + Replication.SINGLE_MEMBER)) {
-          world.countEvent("sole receipt in the step of a removal");
-        }
-      }
-
       network.runFor(
           world.random.nextInt(3) == 0
               ? world.pickLogUniform(Micros.SECOND, Micros.DAY)
@@ -166,6 +233,12 @@ final class FacilityRun {
       faults.bootStoppedDevices(0.4);
     }
     cutter.setEnabled(false);
+    if (hubs != null) {
+      hubs.stopFaults();
+    }
+    if (gateways != null) {
+      gateways.stopFaults();
+    }
     faults.stopFaults();
   }
 
@@ -311,7 +384,7 @@ final class FacilityRun {
     world.tryCall(world.pickDevice(), services -> TestAuthority.importRoster(services, roster));
   }
 
-  private void addMember(TestDevice device) {
+  void addMember(TestDevice device) {
     authority.addFacilityMembers(FACILITY, List.of(device.getDeviceId()));
     pastMembers.add(device);
   }
@@ -324,166 +397,11 @@ final class FacilityRun {
   }
 
   void verifyProgress() {
-    for (TestDevice device : world.listEnrolled()) {
-      if (listMembers().size() < 2 && !listMembers().contains(device)) {
-        addMember(device);
-      }
-    }
-    faults.getAuthority().pushRoster(network.getDevices().toArray(TestDevice[]::new));
-    if (corrections != null) {
-      corrections.stopEditing();
-      meetMembers(listMembers());
-      corrections.verifyNoticesAgree(listMembers());
-    }
-    List<FacilityNote> live = notes.stream().filter(this::isLiveAtSender).toList();
-    List<FacilityNote> deliverable = notes.stream().filter(this::isDeliverable).toList();
-    meetMembers();
-    live.forEach(this::verifyConfirmed);
-
-    long idleMicros = NoteWorkload.MAX_TTL_MICROS + Micros.DAY;
-    network.runFor(idleMicros);
-    verifyNoCopies((device, copy) -> checker.isInGracePeriod(device, copy, idleMicros));
-    List<FacilityNote> probes =
-        world.listEnrolled().stream().map(sender -> sendNote(sender, Micros.DAY)).toList();
-    meetMembers();
-    probes.forEach(this::verifyConfirmed);
-    deliverable.forEach(this::verifyShown);
-    Map<TestDevice, Map<Long, String>> inboxes = new LinkedHashMap<>();
-    listMembers().forEach(member -> inboxes.put(member, NoteStates.readStates(member)));
-    for (FacilityNote note : notes) {
-      Map<TestDevice, String> sharedStates = new LinkedHashMap<>();
-      inboxes.forEach(
-          (member, inbox) ->
-              sharedStates.put(member, inbox.getOrDefault(note.messageId, "absent")));
-      note.localDeleters.forEach(member -> sharedStates.remove(member, "deleted"));
-      // Retention spares unread notes, and each member applies it by herself.
-      if (hasRetention && note.readByMember && sharedStates.values().removeIf("deleted"::equals)) {
-        world.countEvent(note.deletedByMember ? "note deleted" : "note erased by retention");
-      }
-      Collection<String> states = sharedStates.values();
-      world.assertTrue(
-          note.deletedByMember || !states.contains("deleted"),
-          "a note that no member deleted is erased",
-          note);
-      world.assertTrue(
-          new HashSet<>(states).size() <= 1,
-          "the members' inboxes differ",
-          note,
-          listMembers(),
-          states);
-      if (states.contains("absent") && !world.revoked.contains(note.sender)) {
-        checker.warnings.verifyLostNote(note, notes, states.size() < inboxes.size());
-      }
-      if (!states.contains("absent")) {
-        // A sender has its own attachments, whether or not they reached the facility.
-        attachments.verifyConvergence(
-            note,
-            sharedStates.keySet().stream().filter(member -> !member.equals(note.sender)).toList());
-      }
-    }
+    createProgressCheck().verifyProgress();
   }
 
-  /**
-   * Returns whether a member holds {@code note} back, or its sender has a live copy of any kind.
-   */
-  private boolean isDeliverable(FacilityNote note) {
-    return hasLiveCopy(note)
-        || listMembers().stream()
-            .anyMatch(member -> Inbox.readHeldBackIds(member.getStore()).contains(note.messageId));
-  }
-
-  private boolean hasLiveCopy(FacilityNote note) {
-    return !world.revoked.contains(note.sender)
-        && note.cancellation == null
-        && note.expiryMicros > network.getNowMicros() + Micros.HOUR
-        && TestApp.getTokenCount(note.sender, note.messageId) > 0;
-  }
-
-  /** Only time ends the copies of a delivered note whose second receipt a device never gets. */
-  private void verifyGracePeriodEnds() {
-    network.runFor(3 * Micros.DAY);
-    verifyNoCopies((device, copy) -> false);
-    checker.warnings.verifyLocallyDeletedNotes(notes);
-  }
-
-  private void verifyNoCopies(BiPredicate<TestDevice, StoredCopy> hasGracePeriod) {
-    for (TestDevice device : network.getDevices()) {
-      List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
-      world.assertTrue(
-          copies.stream().allMatch(copy -> hasGracePeriod.test(device, copy)),
-          "copies outlived every expiry",
-          device,
-          copies);
-      copies.forEach(copy -> world.countEvent("copy in its grace period"));
-    }
-  }
-
-  private boolean isLiveAtSender(FacilityNote note) {
-    return hasLiveCopy(note)
-        // A restored member can hold back a note that it wrote on the lost disk, which is no own
-        // copy.
-        && !Inbox.readHeldBackIds(note.sender.getStore()).contains(note.messageId)
-        && !TestApp.getOutboxEntry(note.sender, note.messageId).deleted();
-  }
-
-  private void verifyConfirmed(FacilityNote note) {
-    OutboxEntry entry = TestApp.getOutboxEntry(note.sender, note.messageId);
-    if (listMembers().stream().filter(member -> !NoteStates.hasDeletedLocally(member, note)).count()
-            < 2
-        && !hasReplication(note.sender, entry, Replication.CONFIRMED)) {
-      // Her tombstone refuses the note and is no copy, so the sender must be told of one holder.
-      world.assertTrue(
-          hasReplication(note.sender, entry, Replication.PENDING),
-          "a note with one holder is not pending",
-          note,
-          entry);
-      world.countEvent("note deleted by a readmitted member");
-    } else if (!hasReplication(note.sender, entry, Replication.CONFIRMED)) {
-      world.assertTrue(
-          hasReplication(note.sender, entry, Replication.PENDING)
-              && checker.awaitsDeletedAttachment(note, listMembers()),
-          "a live note got no second receipt",
-          note,
-          entry);
-      world.countEvent("note awaits a deleted attachment");
-    }
-    verifyShown(note);
-  }
-
-  private static boolean hasReplication(
-      TestDevice sender, OutboxEntry entry, Replication expected) {
-    return sender.read(services -> services.messages().findReplication(entry) == expected);
-  }
-
-  /** A second receipt from before the faults ended may stand for two disks that were then lost. */
-  private void verifyShown(FacilityNote note) {
-    boolean everyHolderLost =
-        note.holders.stream()
-            .allMatch(
-                holder ->
-                    !checker.hasAppendCommit(holder, note)
-                        || !listMembers().contains(holder)
-                        || note.localDeleters.contains(holder));
-    world.assertTrue(
-        listMembers().stream()
-                .allMatch(member -> NoteStates.readStates(member).containsKey(note.messageId))
-            || (everyHolderLost && note.replicated),
-        "a member lacks a confirmed or deliverable note",
-        note);
-  }
-
-  /** Every device meets every member three times, as the first session may end in a fence. */
-  private void meetMembers() {
-    meetMembers(world.listEnrolled());
-  }
-
-  private void meetMembers(List<TestDevice> visitors) {
-    for (int round = 0; round < 3; round++) {
-      for (TestDevice member : listMembers()) {
-        visitors.stream()
-            .filter(device -> !device.equals(member))
-            .forEach(device -> network.runSessions(device, member));
-      }
-    }
+  private FacilityProgressCheck createProgressCheck() {
+    return new FacilityProgressCheck(
+        this, world, notes, checker, attachments, corrections, hubs, hasRetention);
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.CommitCounter;
@@ -36,6 +37,7 @@ final class FaultInjector {
   private final World world;
   private final TestNetwork network;
   private final TestAuthority authority;
+  private final List<TestAuthority> laptops = new ArrayList<>();
   private final Map<TestDevice, List<Snapshot>> snapshots = new HashMap<>();
   private final Map<TestDevice, Long> offUntilMicros = new HashMap<>();
   private final List<Consumer<TestDevice>> faults = new ArrayList<>();
@@ -45,6 +47,7 @@ final class FaultInjector {
     this.world = world;
     network = world.network;
     authority = new TestAuthority(network);
+    laptops.add(authority);
     faults.add(device -> network.getRadio().scheduleCut(world.random.nextInt(16)));
     addFault(4, device -> device.getStore().scheduleCrash(world.random.nextInt(6)));
     addFault(1, TestDevice::crash);
@@ -67,6 +70,13 @@ final class FaultInjector {
 
   TestAuthority getAuthority() {
     return authority;
+  }
+
+  /** Returns a copy of the first laptop, which from now on enrols, replaces and revokes too. */
+  TestAuthority addLaptop(String name) {
+    TestAuthority laptop = authority.copyLaptop(name);
+    laptops.add(laptop);
+    return laptop;
   }
 
   void injectFault() {
@@ -187,7 +197,12 @@ final class FaultInjector {
 
   private void enrollDevice() {
     if (network.getDevices().size() < MAX_ENROLLED_COUNT) {
-      authority.enrollDevice(world.settings);
+      if (laptops.size() == 1) {
+        authority.enrollDevice(world.settings);
+      } else {
+        selectLaptop(laptops, "enrolment")
+            .enrollDevice(TestNetwork.createEnrolment(network.getDevices().size()), world.settings);
+      }
       world.countEvent("device enrolled");
     }
   }
@@ -199,7 +214,7 @@ final class FaultInjector {
       replaceCounterRecords(device, new byte[0], List.of());
 
       world.revoked.remove(device);
-      authority.replaceHandset(device);
+      selectLaptop(listInformedLaptops(device), "replacement").replaceHandset(device);
     } else {
       revokeDevice(device);
     }
@@ -210,10 +225,31 @@ final class FaultInjector {
     if (world.revoked.isEmpty()) {
       world.revoked.add(device);
       world.revokedGenerations.put(device, World.getGeneration(device));
-      Roster roster = authority.revokeDevice(device);
+      Roster roster = selectLaptop(listInformedLaptops(device), "revocation").revokeDevice(device);
       world.tryCall(
           world.pickOtherDevice(device), services -> TestAuthority.importRoster(services, roster));
     }
+  }
+
+  /** Returns the laptops that know the current handset of {@code device}. */
+  private List<TestAuthority> listInformedLaptops(TestDevice device) {
+    return laptops.stream()
+        .filter(
+            laptop -> {
+              Member known = laptop.getAuthority().findMember(device.getDeviceId());
+              return laptops.size() == 1
+                  || (known != null && known.generation() == World.getGeneration(device));
+            })
+        .toList();
+  }
+
+  /** Draws no random number for one candidate, so a run with one laptop keeps its history. */
+  private TestAuthority selectLaptop(List<TestAuthority> candidates, String change) {
+    TestAuthority laptop = candidates.size() == 1 ? candidates.get(0) : world.pickFrom(candidates);
+    if (!laptop.equals(authority)) {
+      world.countEvent(change + " by another laptop");
+    }
+    return laptop;
   }
 
   private void replaceCounterRecords(

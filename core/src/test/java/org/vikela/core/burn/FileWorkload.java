@@ -2,6 +2,8 @@ package org.vikela.core.burn;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileId;
@@ -28,6 +30,9 @@ final class FileWorkload {
     /** The publisher's last commit when the publication was confirmed. */
     Commit commit = Commit.ROOT;
 
+    /** The districts of which one has the title in its catalog. The empty name is the nation. */
+    final Set<String> possibleDistricts = new TreeSet<>();
+
     String name;
     long endMicros;
 
@@ -47,6 +52,12 @@ final class FileWorkload {
       this.publishedMicros = publishedMicros;
       endMicros =
           ttlMicros == PublishOptions.NO_EXPIRY ? Long.MAX_VALUE : publishedMicros + ttlMicros;
+    }
+
+    /** Returns whether the title is certainly national, or of {@code district}. */
+    boolean isListedIn(String district) {
+      return possibleDistricts.stream()
+          .allMatch(other -> other.isEmpty() || other.equals(district));
     }
 
     @Override
@@ -117,12 +128,17 @@ final class FileWorkload {
 
     if (replaced != null) {
       title.name = replaced.name;
+      title.possibleDistricts.addAll(replaced.possibleDistricts);
       replaced.successor = title;
       replaced.endMicros = Math.min(replaced.endMicros, nowMicros);
     }
     world
         .tryCall(
-            publisher, services -> TestApp.publishFile(services, title.name, content, ttlMicros))
+            publisher,
+            services -> {
+              title.possibleDistricts.add(services.membership().getSelf().enrolment().district());
+              return TestApp.publishFile(services, title.name, content, ttlMicros);
+            })
         .ifPresent(
             id -> {
               title.commit = world.disks.getHead(publisher);

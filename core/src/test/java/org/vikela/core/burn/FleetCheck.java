@@ -2,6 +2,7 @@ package org.vikela.core.burn;
 
 import java.util.List;
 import org.vikela.core.fleet.DeviceReport;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
@@ -32,8 +33,11 @@ final class FleetCheck {
         world.network.runSessions(device, headquarters);
         DeviceReport report =
             headquarters
-                .read(services -> services.fleet().listReports(device.getIndex(), 1))
-                .get(0);
+                .read(services -> services.fleet().listReports(0, Member.MAX_VERSION))
+                .stream()
+                .filter(listed -> listed.member().index() == device.getIndex())
+                .findFirst()
+                .orElseThrow();
         world.assertTrue(
             report.latest() != null
                 && report.latest().age().minimumMicros()

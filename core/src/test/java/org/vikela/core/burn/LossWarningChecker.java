@@ -102,11 +102,6 @@ final class LossWarningChecker {
     if (entry == null || replication == null || replication == Replication.CONFIRMED) {
       return;
     }
-    // A single_member note awaits no second receipt: see RejoinedMemberTest's expected failure.
-    if (replication == Replication.SINGLE_MEMBER && locallyDeletedNotes.contains(note)) {
-      world.countEvent("sole member's copy deleted before her readmission");
-      return;
-    }
     boolean outlived =
         notes.stream()
             .anyMatch(

@@ -1,6 +1,7 @@
 package org.vikela.core.burn;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.vikela.core.message.api.InboxEntry;
@@ -37,6 +38,34 @@ final class NoteStates {
                     message.correctionId(),
                     message.disputedCorrectionId(),
                     message.missingCorrectionId()));
+  }
+
+  /**
+   * Returns whether a member's state of {@code note} names a correction or ODK edit that she
+   * deleted only locally, and that a colleague lacks. That colleague shows {@code
+   * missing_correction}, since a local deletion's tombstone is not copied.
+   */
+  static boolean hasUnsharedCorrection(
+      FacilityNote note, List<FacilityNote> notes, Map<TestDevice, Map<Long, String>> inboxes) {
+    for (FacilityNote correction : notes) {
+      for (TestDevice deleter : correction.localDeleters) {
+        Map<Long, String> inbox = inboxes.getOrDefault(deleter, Map.of());
+        if ("deleted".equals(inbox.get(correction.messageId))
+            && inbox
+                .getOrDefault(note.messageId, "")
+                .matches(".*corrected by .*[\\[ ]" + correction.messageId + ",.*")
+            && inboxes.values().stream()
+                .anyMatch(other -> !other.containsKey(correction.messageId))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Keeps only whether {@code state} warns of a correction. */
+  static String omitCorrectionId(String state) {
+    return state.replaceFirst("corrected by \\[(?!null, null, null).*", "corrected");
   }
 
   static boolean hasDeletedLocally(TestDevice member, FacilityNote note) {

@@ -10,6 +10,7 @@ import org.vikela.core.burn.FileWorkload.Title;
 import org.vikela.core.file.model.AssignedItem;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.RequestState;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.MessageInspector;
@@ -36,6 +37,26 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     }
     verifyNotesResolve(this::meetAllPairs);
     world.listEnrolled().forEach(this::verifyCacheYields);
+  }
+
+  /** Every live note arrives with its attachments, and is confirmed, although no devices meet. */
+  void verifyProgressOverHubs(HubWorkload hubs) {
+    List<Submission> live =
+        listLiveNotes().stream()
+            .filter(note -> hubs.outlivesProgress(note.getExpiryMicros()))
+            .toList();
+    hubs.verifyProgress(
+        () -> {
+          for (Submission note : live) {
+            world.countEvent("note verified over hubs");
+            world.assertTrue(
+                !note.hasState(OutboxState.SAVED),
+                "a live note was not confirmed over hubs",
+                note,
+                note.shown);
+          }
+          new AttachmentChecker(world, notes.getSubmissions()).verifyOutcomes(live);
+        });
   }
 
   private List<Submission> listLiveNotes() {
@@ -91,7 +112,7 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
    */
   private void verifyCacheYields(TestDevice requester) {
     Title title =
-        listAvailableTitles().stream()
+        listAvailableTitles(requester).stream()
             .filter(each -> !fileChecker.isWhole(requester, each))
             .findFirst()
             .orElse(null);
@@ -159,8 +180,14 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
     }
   }
 
-  private List<Title> listAvailableTitles() {
+  private static String getDistrict(TestDevice device) {
+    return device.read(services -> services.membership().getSelf().enrolment().district());
+  }
+
+  private List<Title> listAvailableTitles(TestDevice requester) {
+    String district = getDistrict(requester);
     return files.getTitles().stream()
+        .filter(title -> district.isEmpty() || title.isListedIn(district))
         .filter(title -> fileChecker.isLive(title) && title.endMicros == Long.MAX_VALUE)
         .filter(
             title ->
@@ -171,7 +198,7 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
 
   private void verifyRequestsComplete() {
     TestDevice requester = world.pickFrom(world.listEnrolled());
-    List<Title> available = listAvailableTitles();
+    List<Title> available = listAvailableTitles(requester);
     available.forEach(title -> files.requestFile(requester, title, Micros.DAY));
     meetAllPairs();
     for (Title title : available) {
@@ -196,12 +223,40 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
         itemsByDevice.forEach(
             (device, items) ->
                 world.assertTrue(
-                    items.stream().anyMatch(other -> other.key() == item.key() && other.received()),
+                    items.stream().anyMatch(other -> other.key() == item.key() && other.received())
+                        || available.stream()
+                            .anyMatch(
+                                title ->
+                                    title.id.equals(item.fileId())
+                                        && !title.isListedIn(getDistrict(device)))
+                        || isSuspendedByLostRevocation(device, item),
                     "an assigned item has not arrived",
                     device,
                     item));
       }
     }
+  }
+
+  /**
+   * Returns whether {@code device} suspends {@code item} for a revocation of its publisher that
+   * only its counter has, and whose entry no peer could supply. That lasts until the next push.
+   */
+  private boolean isSuspendedByLostRevocation(TestDevice device, AssignedItem item) {
+    return device.read(
+        services ->
+            world.revoked.stream()
+                .map(revoked -> services.membership().findMember(revoked.getIndex()))
+                .filter(
+                    member ->
+                        member != null
+                            && !member.revoked()
+                            && services
+                                    .membership()
+                                    .getStanding(member.index(), member.getFirstIncarnation())
+                                == Standing.REVOKED)
+                .flatMap(
+                    member -> services.files().listChanges(member.enrolment().deviceId()).stream())
+                .anyMatch(change -> change.suspended() && change.label().equals(item.label())));
   }
 
   private void verifyNothingPending(TestDevice device) {

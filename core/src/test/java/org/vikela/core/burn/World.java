@@ -72,6 +72,7 @@ final class World {
   BiFunction<TestDevice, NoteRequest, NoteRequest> requestEditor = (sender, request) -> request;
 
   World(long seed) {
+    boolean hasText = seed >= TextWorkload.FIRST_SEED;
     random = new SplittableRandom(seed);
     settings =
         TestSettings.create(pickFrom(ROUTERS), pickFrom(COPY_LIMITS), FileWorkload.CACHE_BYTES);
@@ -79,8 +80,13 @@ final class World {
         new TestNetwork(
             random.nextLong(),
             seed % CROWD_SEED_INTERVAL == 0 ? CROWD_SIZE : random.nextInt(3, 9),
-            settings);
+            settings,
+            index -> hasText && (seed + index) % 4 != 0);
     network.addObserver(disks);
+    if (hasText) {
+      requestEditor = (sender, request) -> TextWorkload.replaceBody(request);
+      network.addObserver(new TextWorkload(this));
+    }
   }
 
   static int getGeneration(TestDevice device) {

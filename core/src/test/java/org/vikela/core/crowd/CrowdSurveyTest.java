@@ -66,7 +66,8 @@ class CrowdSurveyTest {
     survey.addHints(0, CrowdHints.encodeTransfer(0, 15_000_000, delayBytes, 0), true);
 
     assertThat(delayBytes).isEqualTo(60_000_000);
-    assertThat(survey.computeStartProbability(1, 64 * MEBIBYTE, 64 * MEBIBYTE)).isEqualTo(2);
+    // Each of the two idle channels gets two starts, and this one none.
+    assertThat(survey.computeStartProbability(1, 64 * MEBIBYTE, 64 * MEBIBYTE)).isEqualTo(4);
   }
 
   @Test

@@ -62,7 +62,8 @@ class EnergyGovernorTest {
             EnergyUse.REQUESTED_FILES,
             EnergyUse.SOLE_COPY,
             EnergyUse.ROUTINE_NOTES,
-            EnergyUse.URGENT_NOTES);
+            EnergyUse.URGENT_NOTES,
+            EnergyUse.DELIVERIES);
   }
 
   @Test

@@ -192,6 +192,23 @@ class AssignmentTest {
     assertThat(isReceived(publisher, form)).as("the form whose media file was withdrawn").isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"<a>jr://images/a&amp;b.png</a>", "<a src='jr://file&#47;a&#38;b.png'/>"})
+  void formWithoutAContentKeyIsNotReceivedAfterTheWithdrawalOfAFileThatItEscapes(String document) {
+    TestFile media = publishFile(publisher, "form-media/a&b.png", 1, null, null);
+    int storedBytes = fixture.createFile(CHUNK_BYTES).content().length;
+    byte[] xml =
+        (document + " ".repeat(storedBytes - document.length())).getBytes(StandardCharsets.UTF_8);
+    TestFile form = new TestFile(FileId.fromBytes(Hashes.computeSha256(xml)), CHUNK_BYTES, xml);
+    fixture.publishFile(publisher, form, "form.xml");
+    callFiles(publisher, files -> files.assignFile(form.id(), KISIAN));
+    assertThat(isReceived(publisher, form)).isTrue();
+
+    callFiles(publisher, files -> files.withdrawFile(media.id()));
+
+    assertThat(isReceived(publisher, form)).isFalse();
+  }
+
   @Test
   void titleIsNotReceivedAfterTheWithdrawalOfAFileThatItRequires() {
     TestFile media = publishFile(publisher, "media", 1, null, null);

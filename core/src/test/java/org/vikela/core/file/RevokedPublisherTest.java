@@ -27,6 +27,7 @@ import org.vikela.core.file.model.FileState;
 import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.Micros;
@@ -236,7 +237,8 @@ class RevokedPublisherTest {
         new Member(5, handset.index(), handset.villageIndex(), 0, true, handset.enrolment());
     authority
         .getAuthority()
-        .appendSignedEntries(
+        .getMerger()
+        .mergeEntries(
             List.of(
                 RosterEntry.sign(
                     revocation, entry.getKeys(), network.getProgram().getProgramKeys())));
@@ -265,8 +267,12 @@ class RevokedPublisherTest {
     authority.getAuthority().signCut(stolen.getIdentity().getMember(), cut);
 
     worker.call(
-        services ->
-            services.membership().importEntries(authority.getAuthority().getRoster().getLog(), 2));
+        services -> {
+          Membership membership = services.membership();
+          membership.importEntries(
+              authority.getAuthority().getRoster().getLog(), membership.getVersion(), 2);
+          return true;
+        });
     assertThat(getCut(worker).isMissing()).isTrue();
     authority.pushRoster(worker);
 

@@ -23,7 +23,7 @@ import org.vikela.core.testing.TestNetwork;
  * and device 9 is a visitor from another.
  */
 class UplinkGatewayTest {
-  private final TestNetwork network = new TestNetwork(10);
+  final TestNetwork network = new TestNetwork(10);
   private final TestDevice publisher = network.getDevice(0);
   private final TestDevice hub = network.getDevice(3);
   private final TestDevice gateway = network.getDevice(6);

@@ -24,7 +24,7 @@ import org.vikela.core.testing.TestNetwork;
  * villages.
  */
 class UplinkTransferTest {
-  private final TestNetwork network = new TestNetwork(8);
+  final TestNetwork network = new TestNetwork(8);
   private final TestDevice publisher = network.getDevice(0);
   private final TestDevice hub = network.getDevice(3);
   private final TestDevice relay = network.getDevice(6);

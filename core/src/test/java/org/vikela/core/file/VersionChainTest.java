@@ -25,6 +25,7 @@ import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.RequestState;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 
@@ -286,6 +287,28 @@ class VersionChainTest {
     assertThat(getInfo(holder, first))
         .extracting(FileInfo::state, FileInfo::unconfirmed)
         .containsExactly(FileState.WITHDRAWN, false);
+  }
+
+  @Test
+  void entriesThatAFullDiskCouldNotStoreOutliveAFailedCommitAndAreStoredLater() {
+    copyCatalog(publisher, holder);
+    callFiles(publisher, files -> files.withdrawFile(first.id()));
+    TestFile added = fixture.publishFile(publisher, 100, "added.pdf");
+    holder.getStore().setFull(true, true);
+    network.runSessions(publisher, holder);
+
+    assertThatThrownBy(() -> requestFile(holder, added)).isInstanceOf(StoreFullException.class);
+
+    assertThat(holder.<Boolean>read(services -> services.files().findFile(added.id()) != null))
+        .as("listed after the failed request")
+        .isTrue();
+    assertThat(getState(holder, first)).isEqualTo(FileState.WITHDRAWN);
+
+    holder.getStore().setFull(false, false);
+    network.runFor(Micros.DAY);
+    holder.boot();
+    assertThat(getState(holder, first)).isEqualTo(FileState.WITHDRAWN);
+    assertThat(getInfo(holder, added).listing()).isNotNull();
   }
 
   private TestFile publishExpiringVersion() {

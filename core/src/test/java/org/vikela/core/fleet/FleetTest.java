@@ -306,7 +306,9 @@ class FleetTest {
   void reportsFollowANewHeadquartersUntilItIsRevoked() {
     visitDevices(worker.getIndex());
     TestAuthority authority = new TestAuthority(network);
-    authority.getAuthority().setSettings(new ProgramSettings(0, post.getIndex()));
+    authority
+        .getAuthority()
+        .setSettings(ProgramSettings.DEFAULT.withHeadquartersIndex(post.getIndex()));
     authority.pushRoster(post);
 
     network.runSessions(post, courier, worker, courier, post);
@@ -325,7 +327,9 @@ class FleetTest {
     visitDevices(worker.getIndex());
     TestAuthority authority = new TestAuthority(network);
     for (TestDevice next : List.of(post, headquarters)) {
-      authority.getAuthority().setSettings(new ProgramSettings(0, next.getIndex()));
+      authority
+          .getAuthority()
+          .setSettings(ProgramSettings.DEFAULT.withHeadquartersIndex(next.getIndex()));
       authority.pushRoster(headquarters);
       network.runSessions(headquarters, post);
     }

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
@@ -58,7 +60,7 @@ class ForkedKeyTest {
         List<String> recipients = new ArrayList<>(List.of(facilityId));
         for (int index : entry.getMember().facility().memberIndexes()) {
           Member handset = roster.findMemberAt(index, entry.getMember().version());
-          recipients.add(formatKey(roster.getLog().getKeys(handset.version())));
+          recipients.add(formatKey(roster.getKeys(handset)));
         }
         assertThat(recipientsByKey.computeIfAbsent(formatKey(entry.getKeys()), key -> recipients))
             .isEqualTo(recipients);
@@ -113,13 +115,60 @@ class ForkedKeyTest {
   }
 
   @Test
+  void pushAfterTwoRotationsLetsEveryMemberAndNoOtherOpenLaterNotes() {
+    first.createFacility("clinic", grace, joy, mercy);
+    second.createFacility("clinic", grace, joy, mercy);
+    first.getAuthority().removeFacilityMembers("clinic", List.of(joy.getDeviceId()));
+    second.getAuthority().removeFacilityMembers("clinic", List.of(mercy.getDeviceId()));
+    second.getAuthority().addFacilityMembers("clinic", List.of(ruth.getDeviceId()));
+    first.pushRoster(worker);
+    sendToClinic("for a key that Ruth never had");
+    second.pushRoster(ruth);
+
+    first.mergeWith(ruth);
+    network.runSessions(ruth, worker);
+    sendToClinic("for the new key");
+    network.runSessions(ruth, worker, grace, worker, joy, mercy);
+
+    for (TestDevice member : List.of(grace, ruth)) {
+      network.runSessions(grace, ruth);
+      assertThat(TestApp.readTexts(member))
+          .containsExactly("for a key that Ruth never had", "for the new key");
+    }
+    for (TestDevice removed : List.of(joy, mercy)) {
+      assertThat(FacilityKeys.unwrapKeys(getLatestEntry(first), removed.getIdentity().keys()))
+          .isNull();
+    }
+  }
+
+  @Test
+  void removalOfAnotherMemberEndsNoConcurrentMembership() {
+    Member clinic = first.createFacility("clinic", grace, joy);
+    second.createFacility("clinic", grace, joy);
+    first.getAuthority().addFacilityMembers("clinic", List.of(ruth.getDeviceId()));
+    second.getAuthority().removeFacilityMembers("clinic", List.of(joy.getDeviceId()));
+    first.pushRoster(worker, ruth);
+    sendToClinic("referral");
+    network.runSessions(worker, ruth);
+
+    second.mergeWith(worker);
+
+    OutboxEntry note = worker.read(services -> services.messages().listOutbox(0, 1)).get(0);
+    assertThat(note.state()).isEqualTo(OutboxState.DELIVERED);
+    assertThat(worker.<Boolean>read(services -> services.messages().isLossSuspected(note)))
+        .isFalse();
+    assertThat(second.getAuthority().getRoster().listRemovals(clinic.index(), joy.getIndex()))
+        .isNotEmpty();
+  }
+
+  @Test
   void rotationThatIsRepeatedAtAnotherTimeIsTheSameChange() {
     createClinic();
     second.setWallOffset(1_000_000_000);
     first.getAuthority().revoke(joy.getDeviceId());
     second.getAuthority().revoke(joy.getDeviceId());
 
-    assertThat(getLatestEntry(first).isSameChange(getLatestEntry(second))).isTrue();
+    assertThat(getLatestEntry(first).getEncoded()).isEqualTo(getLatestEntry(second).getEncoded());
   }
 
   @Test

@@ -10,7 +10,6 @@ import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.MemoryStore;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
@@ -58,7 +57,10 @@ class LostRevocationTest {
     TestDevice colleague = network.getDevice(3);
     original.createFacility("ward", clinic, colleague);
     TestAuthority backup = new TestAuthority(network);
-    backup.getAuthority().appendSignedEntries(original.getAuthority().getRoster().listEntries(15));
+    backup
+        .getAuthority()
+        .getMerger()
+        .mergeEntries(original.getAuthority().getRoster().listEntries(15));
     original.revokeDevice(stolen, clinic);
     if (handsetUnidentified) {
       CounterRecord.REVOKED_HANDSETS.writeTo(clinic.getCounter(), new byte[0]);
@@ -98,6 +100,21 @@ class LostRevocationTest {
     restored.pushRoster(clinic);
 
     assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+  }
+
+  /** The counter no longer says which handset it was, so any sender may be the thief. */
+  @Test
+  void evictedRevocationQuarantinesEverySenderUntilItIsRepeated() {
+    original.revokeDevice(stolen, clinic);
+    revokeOtherDevices(original);
+    wipeClinic();
+    restored.pushRoster(clinic);
+    assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.QUARANTINED);
+
+    restored.revokeDevice(stolen, clinic);
+    revokeOtherDevices(restored);
+
+    assertThat(new TestInbox(clinic).listKinds()).endsWith(InboxEntry.Kind.MESSAGE);
   }
 
   @Test
@@ -186,7 +203,6 @@ class LostRevocationTest {
   }
 
   @Test
-  @ExpectedToFail(message = "the note of the unidentified handset")
   void unrelatedChangeLeavesAnUnidentifiedHandsetInQuarantine() {
     original.revokeDevice(stolen, clinic);
     CounterRecord.REVOKED_HANDSETS.writeTo(clinic.getCounter(), new byte[0]);
@@ -198,6 +214,11 @@ class LostRevocationTest {
     assertThat(deliverNote(stolen))
         .as("the note of the unidentified handset")
         .isEqualTo(InboxEntry.Kind.QUARANTINED);
+
+    restored.revokeDevice(stolen, clinic);
+
+    assertThat(clinic.read(Services::membership).isRecovering()).isFalse();
+    assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
   }
 
   private void renameWorker(TestAuthority authority) {

@@ -132,7 +132,7 @@ class MembershipTest {
 
     network.runSessions(clinic, worker, other);
 
-    assertThat(getMembership(other).getRoster().getLog().getEntry(5).getEncoded())
+    assertThat(getMembership(other).getRoster().getLog().readEntry(4).getEncoded())
         .isEqualTo(extended);
     assertThat(getMembership(other).findMember("new")).isEqualTo(member);
   }
@@ -153,13 +153,13 @@ class MembershipTest {
         new ArrayList<>(IntStream.rangeClosed(1, expected.getVersion()).boxed().toList());
     Collections.shuffle(versions, random);
 
-    versions.forEach(version -> acceptEntry(clinic, expected.getLog().getEntry(version)));
+    versions.forEach(version -> acceptEntry(clinic, expected.getLog().readEntry(version - 1)));
 
     Roster actual = getMembership(clinic).getRoster();
     assertThat(actual.getMembers()).hasSize(40).isEqualTo(expected.getMembers());
-    assertThat(actual.getVillageCount()).isEqualTo(14);
+    assertThat(actual.getEntrySet().getDigest()).isEqualTo(expected.getEntrySet().getDigest());
     for (int version : versions) {
-      Member member = expected.getLog().getMember(version);
+      Member member = expected.getLog().readMember(version - 1);
       assertThat(actual.getVillageSize(member.villageIndex()))
           .isEqualTo(
               expected.getMembers().stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.wire.MalformedDataException;
@@ -63,10 +64,26 @@ class RosterTest {
 
   @Test
   void entryOfAnotherProgrammeDoesNotVerify() {
-    RosterEntry entry = authority.getRoster().getLog().getEntry(1);
+    RosterEntry entry = authority.getRoster().getLog().readEntry(0);
 
     assertThat(entry.isSignedBy(createKeys(0).getPublicKeys())).isTrue();
     assertThat(entry.isSignedBy(createKeys(9).getPublicKeys())).isFalse();
+  }
+
+  @Test
+  void mergeRejectsTheRosterAndEntriesOfAnotherProgramme() {
+    ProgramAuthority other = new ProgramAuthority(createKeys(9));
+    other.enroll(CLINIC, createKeys(1).getPublicKeys());
+    other.revoke("clinic");
+    RosterLog otherLog = other.getRoster().getLog();
+    byte[] expected = authority.encodeRoster();
+
+    assertThatThrownBy(() -> authority.getMerger().mergeRoster(otherLog))
+        .hasMessageContaining("another programme");
+    assertThatThrownBy(() -> authority.getMerger().mergeEntries(List.of(otherLog.readEntry(1))))
+        .hasMessageContaining("not signed by this programme");
+
+    assertThat(authority.encodeRoster()).isEqualTo(expected);
   }
 
   @Test

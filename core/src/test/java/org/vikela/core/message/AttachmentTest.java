@@ -23,6 +23,7 @@ import org.vikela.core.platform.Table;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 import org.vikela.core.testing.TestSettings;
 
 class AttachmentTest extends NoteFixture {
@@ -238,6 +239,23 @@ class AttachmentTest extends NoteFixture {
         });
     network.runSessions(sender, destination);
     assertThat(listKeys(destination, MessageTables.ATTACHMENT_FRAGMENT)).isEmpty();
+  }
+
+  @Test
+  void attachmentThatIsAddedToADeletedNoteIsNeitherStoredNorConfirmed() {
+    long messageId = sendReferral();
+    network.runSessions(sender, destination);
+    new TestInbox(destination).deleteEntry(1);
+
+    sender.call(
+        services -> {
+          services.messages().getAttachments().addAttachments(messageId, List.of(PHOTO));
+          return messageId;
+        });
+    network.runSessions(sender, destination, sender);
+
+    assertThat(listKeys(destination, MessageTables.ATTACHMENT_FRAGMENT)).isEmpty();
+    assertSentState(messageId, AttachmentState.SAVED);
   }
 
   private long sendReferral(Attachment... attachments) {

@@ -196,7 +196,7 @@ class CancellationTest extends NoteFixture {
         services -> {
           Kernel kernel = Internals.getKernel(services);
           SealedNote note = SealedNote.decode(Objects.requireNonNull(row));
-          new CopyBuffer(kernel, carrier.getIndex(), true, new ChangeQueue())
+          new CopyBuffer(kernel, services.membership().getOwnIndexes(), true, new ChangeQueue())
               .addCopy(
                   new Copy(note, Age.ZERO, kernel.getClock().getAgeMicros()),
                   note,

@@ -13,6 +13,7 @@ import org.vikela.core.message.api.InboxChanges;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestInbox;
@@ -69,6 +70,36 @@ class ChangeFeedTest extends NoteFixture {
   }
 
   @Test
+  void imageThatPrecedesTheLogRestartsTheReaderOfALaterOne() {
+    Runnable restoreEarlierImage = takeImageWithoutLog();
+    inbox.markEntries(TestInbox.READ, 2);
+    takeImageWithoutLog().run();
+    readChangedIndexes();
+
+    restoreEarlierImage.run();
+
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
+    assertThat(restarted).isTrue();
+  }
+
+  @Test
+  void imageThatLacksAStateWhichTheReaderSawAheadOfItsCursorRestartsIt() {
+    readChangedIndexes();
+    inbox.markEntries(TestInbox.READ, 1);
+    Runnable restoreImage = takeImage(destination.getStore().takeSnapshot());
+    inbox.markEntries(TestInbox.FORWARDED, 1);
+    InboxChanges firstChange =
+        destination.read(services -> services.messages().getInbox().listChanges(cursor, 1));
+    assertThat(firstChange.entries().get(0).marks().forwarded()).isTrue();
+    cursor = firstChange.nextCursor();
+
+    restoreImage.run();
+
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
+    assertThat(restarted).isTrue();
+  }
+
+  @Test
   void endOfTheRostersRecoveryRestartsTheReader() {
     destination.getCounter().write(CommitCounter.LOST);
     destination.boot();
@@ -98,6 +129,28 @@ class ChangeFeedTest extends NoteFixture {
     cursor = "17";
 
     assertThatThrownBy(this::readChangedIndexes).isInstanceOf(RequestRejectedException.class);
+  }
+
+  /** Release 0.5.0 logged no changes, so an upgraded store has entries and an empty log. */
+  private Runnable takeImageWithoutLog() {
+    MemoryStore image = destination.getStore().takeSnapshot();
+    List<WriteBatch.Write> deletions = new ArrayList<>();
+    image.scan(
+        MessageTables.FACILITY_CHANGE,
+        (key, row) ->
+            deletions.add(new WriteBatch.Write(MessageTables.FACILITY_CHANGE, key, null)));
+    image.commit(new WriteBatch(deletions, List.of()));
+    return takeImage(image);
+  }
+
+  /** Returns what restores {@code store} with the present counter, which causes no fence. */
+  private Runnable takeImage(MemoryStore store) {
+    long commitNumber = destination.getCounter().read();
+    return () -> {
+      destination.restoreDisk(store);
+      destination.getCounter().write(commitNumber);
+      destination.boot();
+    };
   }
 
   private List<Long> readChangedIndexes() {

@@ -20,7 +20,7 @@ class DamagedEntryMarksTest extends FacilityFixture {
   private static final InboxMarks.Update READ_AND_ANSWERED =
       new InboxMarks.Update(true, true, null, null);
   private static final InboxMarks UNMARKED =
-      new InboxMarks(false, false, false, null, false, false);
+      new InboxMarks(false, false, false, null, null, false, false);
 
   private final TestInbox inbox = new TestInbox(dayNurse);
 
@@ -33,7 +33,8 @@ class DamagedEntryMarksTest extends FacilityFixture {
     }
     inbox.markEntries(READ_AND_ANSWERED, 1);
     dayNurse.boot();
-    assertThat(getMarks(dayNurse)).isEqualTo(new InboxMarks(true, true, false, null, false, false));
+    assertThat(getMarks(dayNurse))
+        .isEqualTo(new InboxMarks(true, true, false, null, null, false, false));
     assertThat(inbox.getCounts().unreadCount()).isZero();
 
     network.runSessions(dayNurse, nightNurse, dayNurse);
@@ -66,7 +67,7 @@ class DamagedEntryMarksTest extends FacilityFixture {
     network.runSessions(dayNurse, nightNurse, dayNurse);
 
     assertThat(List.of(getMarks(dayNurse), getMarks(nightNurse)))
-        .containsOnly(new InboxMarks(true, true, false, null, false, false));
+        .containsOnly(new InboxMarks(true, true, false, null, null, false, false));
   }
 
   @Test

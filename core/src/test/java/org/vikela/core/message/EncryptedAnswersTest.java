@@ -10,12 +10,15 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestInbox;
 
 class EncryptedAnswersTest extends NoteFixture {
   @ParameterizedTest
   @CsvSource({"submission.xml.enc, 1", "photo.jpg, 0"})
   void deliveredUrgentNoteIsOverdueUntilItsAnswersArrive(String name, int expectedCount) {
     long messageId = TestApp.sendNote(sender, destination, "manifest", Priority.URGENT);
+    network.runSessions(sender, destination);
+    new TestInbox(destination).markEntries(TestInbox.READ, 1);
     network.runSessions(sender, destination);
     List<Attachment> files = List.of(Attachment.of(name, "", new byte[1]));
     sender.call(

@@ -13,7 +13,6 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.note.MessageTables;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -36,7 +35,6 @@ class FacilityAttachmentOutcomeTest extends FacilityFixture {
 
   /** Until its expiry, an attachment that no member has keeps the note pending. */
   @Test
-  @ExpectedToFail(message = "the sender's copies")
   void noteThatIsConfirmedAtItsExpiryLeavesNoFragment() {
     long messageId = sendReferral();
     copyTextOnly(worker, dayNurse);

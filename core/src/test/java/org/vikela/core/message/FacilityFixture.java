@@ -24,6 +24,7 @@ import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.testing.TestStatuses;
 
 /** A worker, two carriers, a clinic with two members, and a device that can join it. */
 abstract class FacilityFixture {
@@ -43,10 +44,11 @@ abstract class FacilityFixture {
     return sendNote(worker, text, Priority.ROUTINE, 7 * Micros.DAY);
   }
 
+  /** Only a missing receipt or a loss can raise a warning of this note. */
   static long sendNote(TestDevice sender, String text, Priority priority, long ttlMicros) {
     NoteRequest request =
         new NoteRequest(CLINIC, text.getBytes(UTF_8), priority, ttlMicros, "", null);
-    return sender.call(services -> services.messages().send(request)).messageId();
+    return sender.call(services -> TestStatuses.sendSeenNote(services, request));
   }
 
   /** Returns each entry's text, with a plus sign if it is recovered, or its kind and range. */
@@ -77,7 +79,10 @@ abstract class FacilityFixture {
         services -> {
           CopyBuffer buffer =
               new CopyBuffer(
-                  Internals.getKernel(services), worker.getIndex(), true, new ChangeQueue());
+                  Internals.getKernel(services),
+                  services.membership().getOwnIndexes(),
+                  true,
+                  new ChangeQueue());
           buffer.setTokenCount(
               buffer.listCopies(filter).get(0), 1, CopyHeld.Cause.DROPPED, CopyHeld.NO_PEER);
           return services;

@@ -108,6 +108,24 @@ class FencingTest extends NoteFixture {
   }
 
   @Test
+  void restoredDestinationQuarantinesNotesOfSeveralEpochsInSendOrder() {
+    sendNoteWithoutSpareTokens("first", Micros.DAY);
+    List<String> texts = List.of("2", "3", "4", "5", "6", "7");
+    for (String text : texts) {
+      sendNote(text);
+      sender.boot();
+    }
+    network.runSessions(sender, carrier, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    network.runSessions(sender, destination);
+
+    restoreAndBoot(destination, snapshot);
+    network.runFor(Micros.HOUR);
+
+    assertThat(readTexts(destination)).isEqualTo(texts);
+  }
+
+  @Test
   void peerRevealsRollbackOfBothStoreAndCounter() {
     MemoryStore snapshot = destination.getStore().takeSnapshot();
     long counter = destination.getCounter().read();

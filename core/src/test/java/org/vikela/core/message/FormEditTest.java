@@ -112,6 +112,44 @@ class FormEditTest extends FacilityFixture {
     assertThat(TestApp.getMessage(dayNurse, originalId).disputedCorrectionId()).isEqualTo(editId);
   }
 
+  @Test
+  void editReplacesAnOriginalThatIsFarBack() {
+    long originalId = sendForm(worker, "a", "");
+    for (int count = 0; count < 600; count++) {
+      sendForm(worker, "other-" + count, "");
+    }
+    long editId = sendForm(worker, "b", "a");
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(findCorrectionId(dayNurse, originalId)).isEqualTo(editId);
+  }
+
+  @Test
+  void deletedEditOfARevokedHandsetCanBeAccepted() {
+    long originalId = sendForm(worker, "a", "");
+    long editId = sendForm(worker, "b", "a");
+    network.runSessions(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(2);
+    authority.revokeDevice(worker, dayNurse);
+
+    new TestInbox(dayNurse).runAction(inbox -> inbox.acceptEntry(2));
+
+    assertThat(findCorrectionId(dayNurse, originalId)).isEqualTo(editId);
+  }
+
+  /** The envelope of an encrypted edit has no deprecatedID, so it equals that of a new form. */
+  @Test
+  void editWithoutAReadableDeprecatedIdIsASecondValidForm() {
+    long originalId = sendForm(worker, "a", "");
+    long editId = sendForm(worker, "b", "");
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(findCorrectionId(dayNurse, originalId)).isNull();
+    assertThat(getEntry(dayNurse, editId).kind()).isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
   private static long sendForm(TestDevice sender, String instanceId, String deprecatedId) {
     String document =
         "<data id='referral' xmlns:orx='http://openrosa.org/xforms'><orx:meta>"

@@ -59,7 +59,7 @@ class InboxEditingTest extends NoteFixture {
     destination.call(services -> services.messages().send(reply));
 
     assertThat(TestApp.readInbox(destination).get(0).marks())
-        .isEqualTo(new InboxMarks(true, true, false, null, false, false));
+        .isEqualTo(new InboxMarks(true, true, false, null, null, false, false));
   }
 
   @Test

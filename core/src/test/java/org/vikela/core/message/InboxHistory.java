@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Internals;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.message.api.InboxChanges;
@@ -40,6 +41,7 @@ final class InboxHistory extends FacilityFixture {
    */
   record Status(
       InboxEntry.Kind kind,
+      Standing senderStatus,
       boolean read,
       boolean rejected,
       int retractionSerial,
@@ -49,7 +51,15 @@ final class InboxHistory extends FacilityFixture {
       int disputedCorrectionSerial) {
     Status withoutCorrection() {
       return new Status(
-          kind, read, rejected, retractionSerial, disputedSerial, rejectedSerial, -1, -1);
+          kind,
+          senderStatus,
+          read,
+          rejected,
+          retractionSerial,
+          disputedSerial,
+          rejectedSerial,
+          -1,
+          -1);
     }
   }
 
@@ -258,9 +268,18 @@ final class InboxHistory extends FacilityFixture {
           findSerial(entry.messageId()),
           message == null
               ? new Status(
-                  entry.kind(), false, false, findSerial(entry.retractedId()), -1, -1, -1, -1)
+                  entry.kind(),
+                  entry.senderStatus(),
+                  false,
+                  false,
+                  findSerial(entry.retractedId()),
+                  -1,
+                  -1,
+                  -1,
+                  -1)
               : new Status(
                   entry.kind(),
+                  entry.senderStatus(),
                   entry.marks().read(),
                   message.rejected(),
                   findSerial(message.retractionId()),

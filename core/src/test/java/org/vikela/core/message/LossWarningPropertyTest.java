@@ -17,6 +17,7 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /**
  * Seeded histories of a facility with one member, whose disk is lost in every way, under wrong
@@ -103,6 +104,7 @@ class LossWarningPropertyTest extends FacilityFixture {
 
   private boolean isAtMember(Delivery note) {
     return TestApp.readInbox(member).stream()
+        .filter(entry -> !entry.deleted())
         .map(InboxEntry::messageId)
         .toList()
         .contains(note.messageId);
@@ -127,13 +129,14 @@ class LossWarningPropertyTest extends FacilityFixture {
   private void loseDisk() {
     deliveries.stream().filter(this::isAtMember).forEach(note -> lastDisks.put(note, disk));
     disk++;
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(5)) {
       case 0 -> wipeDevice(member);
       case 1 -> authority.replaceHandset(member);
       case 2 -> {
         authority.revokeDevice(member);
         authority.replaceHandset(member);
       }
+      case 3 -> deleteNotesAndRejoin();
       default -> {
         TestDevice removed = member;
         member = spare;
@@ -143,6 +146,17 @@ class LossWarningPropertyTest extends FacilityFixture {
         removeMember(removed, member, removed);
       }
     }
+  }
+
+  /** What a former member deletes is lost to the facility, although she keeps her disk. */
+  private void deleteNotesAndRejoin() {
+    addMember(newNurse);
+    removeMember(member, member);
+    TestApp.readInbox(member).stream()
+        .filter(entry -> entry.message() != null)
+        .forEach(entry -> new TestInbox(member).deleteEntry(entry.index()));
+    addMember(member);
+    removeMember(newNurse, newNurse, member);
   }
 
   /** The device never meets the member, so it has no note. */

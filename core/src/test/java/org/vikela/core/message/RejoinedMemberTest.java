@@ -2,12 +2,13 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestInbox;
 
@@ -18,7 +19,6 @@ class RejoinedMemberTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "loss suspected")
   void senderIsWarnedIfAFormerSoleMemberDeletedTheOnlyCopy() {
     assertDeletionOfTheOnlyCopyWarns(true);
   }
@@ -46,6 +46,30 @@ class RejoinedMemberTest extends FacilityFixture {
     assertThat(worker.<Boolean>read(services -> services.messages().isLossSuspected(entry)))
         .as("loss suspected")
         .isTrue();
+  }
+
+  @Test
+  void colleagueLearnsOfACorrectionThatAFormerMemberDeleted() {
+    long originalId = sendNote("referral");
+    NoteRequest request =
+        NoteRequest.of(CLINIC, new byte[1], Priority.URGENT).withCorrectedIds(List.of(originalId));
+    long correctionId = worker.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(worker, dayNurse);
+    removeMember(dayNurse, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(2);
+    addMember(dayNurse);
+
+    network.runSessions(dayNurse, nightNurse, dayNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, originalId).missingCorrectionId())
+        .isEqualTo(correctionId);
+    // Each warns that the referral is replaced, and only the colleague can still get the text.
+    assertThat(TestApp.getMessage(dayNurse, originalId).correctionId()).isEqualTo(correctionId);
+
+    network.runSessions(worker, nightNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, originalId).missingCorrectionId()).isNull();
+    assertThat(TestApp.getMessage(nightNurse, originalId).correctionId()).isEqualTo(correctionId);
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /** A member is restored from a backup with a held-back note. */
 class RestoredMemberTest extends FacilityFixture {
@@ -144,6 +145,33 @@ class RestoredMemberTest extends FacilityFixture {
         .filteredOn(entry -> entry.sequence() == 2)
         .extracting(InboxEntry::kind)
         .containsExactly(InboxEntry.Kind.QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredCorrectionIsDisputedUntilAPersonDecides(boolean accepted) {
+    long originalId = sendNote("original");
+    network.runSessions(worker, dayNurse);
+    sendNote("missing");
+    discardSpareTokens(copy -> copy.getSequence() == 2);
+    NoteRequest request =
+        new NoteRequest(CLINIC, new byte[1], Priority.URGENT, 3 * Micros.DAY, "", null)
+            .withCorrectedIds(List.of(originalId));
+    long correctionId = worker.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(worker, carrier, dayNurse);
+    fenceDevice(dayNurse);
+    network.runFor(10 * Micros.DAY);
+    assertThat(listKinds(dayNurse)).endsWith(InboxEntry.Kind.QUARANTINED);
+    assertThat(TestApp.getMessage(dayNurse, originalId).correctionId()).isNull();
+    assertThat(TestApp.getMessage(dayNurse, originalId).disputedCorrectionId())
+        .isEqualTo(correctionId);
+
+    new TestInbox(dayNurse)
+        .runAction(accepted ? inbox -> inbox.acceptEntry(3) : inbox -> inbox.rejectEntry(3));
+
+    InboxEntry.Message original = TestApp.getMessage(dayNurse, originalId);
+    assertThat(original.correctionId()).isEqualTo(accepted ? correctionId : null);
+    assertThat(original.disputedCorrectionId()).isNull();
   }
 
   @Test

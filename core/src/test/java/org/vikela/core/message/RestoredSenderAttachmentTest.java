@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.platform.MemoryStore;
@@ -51,6 +52,25 @@ class RestoredSenderAttachmentTest extends NoteFixture {
 
     restoreAndBoot(sender, senderSnapshot);
     destination.getStore().setMaxFreeBytes(Long.MAX_VALUE);
+    network.runSessions(sender, destination, sender);
+
+    assertReceivedState(AttachmentState.COMPLETE);
+  }
+
+  @Test
+  void attachmentOfANoteThatARestoredDestinationHeldBackArrives() {
+    sendNoteWithoutSpareTokens("first", Micros.DAY);
+    TestAttachments.sendReferral(
+        sender, destination.getDeviceId(), TestAttachments.createPhoto("wound.jpg", 1_000));
+    // The carrier takes the referral, but has no space for its attachment.
+    carrier.getStore().setMaxFreeBytes(SPACE_FOR_NOTES_ONLY_BYTES);
+    network.runSessions(sender, carrier, destination);
+    MemoryStore snapshot = destination.getStore().takeSnapshot();
+    commitDeferredWrites();
+    restoreAndBoot(destination, snapshot);
+    network.runFor(Micros.MINUTE);
+    assertReceivedState(AttachmentState.PENDING);
+
     network.runSessions(sender, destination, sender);
 
     assertReceivedState(AttachmentState.COMPLETE);

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.testing.TestInbox;
 
@@ -15,14 +16,16 @@ class SearchIndexTest extends FacilityFixture {
       new InboxFilter(null, null, null, null, null, null, null);
 
   @Test
-  void digestRulesItsEntryOutAndIsErasedWithIt() {
-    List<String> digests = List.of("deleted before", "deleted after", "matching", "other", "");
-    digests.forEach(this::sendNote);
+  void termsRuleTheirEntryOutAndAreErasedWithIt() {
+    List<String> texts = List.of("deleted before", "deleted after", "matching", "other");
+    texts.forEach(this::sendNote);
+    sendNote("unindexed");
+    TermPage.Builder page = new TermPage.Builder();
+    texts.forEach(text -> page.addEntry(texts.indexOf(text), List.of(text)));
     network.runSessions(worker, dayNurse);
     TestInbox inbox = new TestInbox(dayNurse);
     inbox.deleteEntry(1);
-    inbox.runAction(
-        notes -> notes.saveDigests(0, digests.stream().map(text -> text.getBytes(UTF_8)).toList()));
+    inbox.runAction(notes -> notes.saveTerms(0, page.createPage()));
     inbox.deleteEntry(2);
 
     InboxFilter.Batch batch =
@@ -32,7 +35,10 @@ class SearchIndexTest extends FacilityFixture {
                     .messages()
                     .getInbox()
                     .searchEntries(
-                        ALL_ENTRIES, (sender, digest) -> digest[0] == 'm', Long.MAX_VALUE, 10));
+                        ALL_ENTRIES,
+                        terms -> (sender, offset) -> terms.findEqual("matching") == 1L << offset,
+                        Long.MAX_VALUE,
+                        10));
     assertThat(batch.entries()).map(InboxEntry::index).containsExactly(5L, 3L);
     assertThat(dayNurse.getStore().get(MessageTables.SEARCH_INDEX, MessageTables.encodeKey(0)))
         .asString(UTF_8)

@@ -2,6 +2,7 @@ package org.vikela.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -9,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
+import org.vikela.core.platform.Frame;
+import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestSettings;
@@ -36,6 +39,31 @@ class SessionSchedulingTest extends FacilityFixture {
     network.runSessions(worker, nightNurse);
 
     assertThat(readEntries(nightNurse)).containsExactly("first", "second", "third");
+  }
+
+  /** With an offer, the nurse would send a frame more before the body: its answer. */
+  @Test
+  void firstUrgentNoteCrossesWithoutAnOffer() {
+    assertThat(countNurseFramesBeforeBody(Priority.URGENT))
+        .isLessThan(countNurseFramesBeforeBody(Priority.ROUTINE));
+  }
+
+  private int countNurseFramesBeforeBody(Priority priority) {
+    sendNote(worker, TEXT, priority, Micros.DAY);
+    List<Boolean> isBodyByFrame = new ArrayList<>();
+    TestDevice nurse = priority == Priority.URGENT ? dayNurse : nightNurse;
+    network.addObserver(
+        new NetworkObserver() {
+          @Override
+          public void onFrameSent(TestDevice sender, TestDevice receiver, Frame frame) {
+            if (sender.equals(nurse) || frame.payloadBytes() > 0) {
+              isBodyByFrame.add(frame.payloadBytes() > 0);
+            }
+          }
+        });
+    network.runSessions(worker, nurse);
+    assertThat(isBodyByFrame).contains(true);
+    return isBodyByFrame.indexOf(true);
   }
 
   @Test

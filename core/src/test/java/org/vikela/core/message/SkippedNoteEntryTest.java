@@ -14,6 +14,7 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -97,6 +98,27 @@ class SkippedNoteEntryTest extends FacilityFixture {
   }
 
   @Test
+  @ExpectedToFail(message = "entries for both notes with sequence 1")
+  void sequenceThatIsReusedUnderAnEntryOfAnUnknownEpochGetsASecondEntry() {
+    reuseSequenceOfAnUnknownEpoch();
+
+    assertThat(readEntries(newNurse))
+        .filteredOn("ELSEWHERE 1-1"::equals)
+        .as("entries for both notes with sequence 1")
+        .hasSize(2);
+  }
+
+  @Test
+  void noteThatReusesASequenceOfAnUnknownEpochIsShownOnce() {
+    reuseSequenceOfAnUnknownEpoch();
+    assertThat(readEntries(newNurse)).contains("ELSEWHERE 1-1").doesNotContain("reused");
+
+    network.runSessions(newNurse, dayNurse);
+
+    assertThat(readEntries(newNurse)).containsOnlyOnce("epoch 0+", "reused+", "last", "after+");
+  }
+
+  @Test
   void fullHeaderGivesNoGapToAConfirmedNote() {
     confirmNotesInEpochs(1);
     for (int index = 0; index <= HeaderExtension.MAX_EARLIER_EPOCHS; index++) {
@@ -174,6 +196,21 @@ class SkippedNoteEntryTest extends FacilityFixture {
     assertThat(readEntries(secondCarrier))
         .filteredOn(text -> text.startsWith("GAP"))
         .containsExactly("GAP 1-1");
+  }
+
+  private void reuseSequenceOfAnUnknownEpoch() {
+    Runnable restore = NoteFixture.backUpWithCounter(worker);
+    confirmNotesInEpochs(3);
+    sendNote("last");
+    deliverToNewMember();
+    assertThat(TestApp.readInbox(newNurse).get(0).epoch()).isZero();
+    // A device that has met the lost branch would fence the worker, so carriers bring its notes.
+    restore.run();
+    sendNote("reused");
+    network.runSessions(worker, carrier, dayNurse, nightNurse, carrier, worker);
+    sendNote("after");
+    network.runSessions(worker, secondCarrier, newNurse);
+    assertThat(readEntries(newNurse)).contains("after+");
   }
 
   private void sendExpiredNote() {

@@ -266,8 +266,8 @@ class SoleMemberTest extends FacilityFixture {
         carrier,
         MessageTables.RECEIPT,
         row -> {
-          assertThat(row).endsWith(dayNurse.getIndex(), 1);
-          byte[] unnamed = Arrays.copyOf(row, row.length - 2);
+          assertThat(row).endsWith(dayNurse.getIndex(), 1, 0);
+          byte[] unnamed = Arrays.copyOf(row, row.length - 3);
           unnamed[unnamed.length - 2] &= 63;
           return unnamed;
         });

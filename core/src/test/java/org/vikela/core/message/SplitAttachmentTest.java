@@ -47,6 +47,17 @@ class SplitAttachmentTest extends FacilityFixture {
   }
 
   @Test
+  void splitAttachmentOfARevokedSenderIsUndeliverable() {
+    long messageId = sendPartOfPhoto();
+    network.runSessions(worker, carrier, nightNurse, carrier, worker);
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.SAVED);
+
+    authority.revokeDevice(worker, worker);
+
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.UNDELIVERABLE);
+  }
+
+  @Test
   void splitAttachmentOfADeletedNoteExpires() {
     long messageId = sendPartOfPhoto();
     network.runSessions(worker, carrier, nightNurse, carrier, worker);

@@ -65,7 +65,8 @@ class InboxConverterTest {
 
   @Test
   void upgradedMemberGetsTheFactsThatSheHadSkipped() {
-    new TestInbox(colleague).markEntries(new InboxMarks.Update(null, null, null, null, true), 1);
+    new TestInbox(colleague)
+        .markEntries(new InboxMarks.Update(null, null, null, null, null, true), 1);
     network.runSessions(member, colleague, member);
 
     upgradeMember(0);

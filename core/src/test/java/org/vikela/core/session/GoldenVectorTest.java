@@ -1,14 +1,19 @@
 package org.vikela.core.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.discovery.AdvertCodec;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Membership;
@@ -51,7 +56,7 @@ class GoldenVectorTest {
     authority.revoke("device-2");
     RosterLog log = authority.getRoster().getLog();
 
-    assertMatches("roster_entry", log.getEntry(4).getEncoded());
+    assertMatches("roster_entry", log.readEntry(3).getEncoded());
     assertMatches("group_key", log.findGroupKey().getEncoded());
     assertMatches("roster_file_sha256", Hashes.computeSha256(authority.encodeRoster()));
   }
@@ -92,6 +97,40 @@ class GoldenVectorTest {
     initiator.takeFrame("frame");
   }
 
+  @Test
+  void preparedHandshakeMatchesInAnyOrderOfItsTasks() {
+    Endpoint initiator = new Endpoint(0, createKernel());
+    Endpoint responder = new Endpoint(1, createKernel());
+    nextEntropyByte = 100;
+
+    responder.readPreparedFrame(initiator.takeFrame("offer"), 2);
+    Handshake.Result sent = initiator.handshake.onFrame(responder.takeFrame("response"));
+    Handshake.Result received = responder.readPreparedFrame(initiator.takeFrame("confirmation"), 1);
+
+    assertThat(received.peer().index()).isZero();
+    assertThat(received.keys().inbound().decrypt(sent.keys().outbound().encrypt(new byte[] {9})))
+        .containsExactly(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void preparedFrameWithAnAlteredBitIsRefused(boolean altersOffer) {
+    Endpoint initiator = new Endpoint(0, createKernel());
+    Endpoint responder = new Endpoint(1, createKernel());
+    nextEntropyByte = 100;
+    byte[] frame = initiator.takeFrame("offer");
+    if (!altersOffer) {
+      responder.readPreparedFrame(frame, 2);
+      initiator.handshake.onFrame(responder.takeFrame("response"));
+      frame = initiator.takeFrame("confirmation");
+    }
+    byte[] altered = frame;
+    altered[altered.length - 1] ^= 1;
+
+    assertThatThrownBy(() -> responder.readPreparedFrame(altered, altersOffer ? 0 : 1))
+        .isInstanceOf(ProtocolException.class);
+  }
+
   private Kernel createKernel() {
     MemoryStore store = new MemoryStore();
     Kernel kernel =
@@ -124,6 +163,17 @@ class GoldenVectorTest {
       this.kernel = kernel;
       link = new Link(new RadioEvent.LinkOpened(0, 0, index == 0));
       handshake = new Handshake(kernel, new Membership(program.getIdentity(index), kernel), link);
+    }
+
+    /** Prepares {@code frame} twice, as for a peer that repeats it within one step. */
+    Handshake.Result readPreparedFrame(byte[] frame, int expectedTaskCount) {
+      List<Runnable> tasks = new ArrayList<>();
+      handshake.prepareFrame(frame, tasks);
+      handshake.prepareFrame(frame, tasks);
+      assertThat(tasks).hasSize(expectedTaskCount);
+      Collections.reverse(tasks);
+      tasks.forEach(Runnable::run);
+      return handshake.onFrame(frame);
     }
 
     byte[] takeFrame(String vectorName) {

@@ -90,8 +90,8 @@ class HandshakeTest {
     network.runSessions(newcomer, clinic, worker, newcomer, clinic, newcomer);
     RosterLog log = newcomer.getIdentity().roster().getLog();
     Set<Long> seen = new HashSet<>();
-    for (int version = 1; version <= log.getVersion(); version++) {
-      seen.addAll(listWindows(log.getEntry(version).getEncoded()));
+    for (int version = 1; version <= log.getEntryCount(); version++) {
+      seen.addAll(listWindows(log.readEntry(version - 1).getEncoded()));
     }
 
     assertThat(frames).hasSizeGreaterThan(20);
@@ -187,7 +187,7 @@ class HandshakeTest {
 
     network.runSessions(withdrawnDials ? worker : clinic, withdrawnDials ? clinic : worker);
 
-    byte[] withdrawal = roster.getLog().getEntry(roster.getVersion()).getEncoded();
+    byte[] withdrawal = roster.getLog().readEntry(roster.getVersion() - 1).getEncoded();
     assertThat(plaintexts)
         .containsExactly(
             new FieldWriter().writeBytes(Hello.WITHDRAWAL_TAG, withdrawal).toByteArray());
@@ -216,7 +216,7 @@ class HandshakeTest {
     Roster roster = authority.revokeDevice(worker);
     clinic.call(
         services -> {
-          services.membership().acceptEntry(roster.getLog().getEntry(roster.getVersion()));
+          services.membership().acceptEntry(roster.getLog().readEntry(roster.getVersion() - 1));
           return services;
         });
     TestApp.sendNote(worker, clinic, "after the revocation");

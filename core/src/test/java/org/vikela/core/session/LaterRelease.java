@@ -92,10 +92,11 @@ public final class LaterRelease implements NetworkObserver {
             hello.incarnation(),
             hello.rosterVersion(),
             hello.rosterInDoubt(),
-            hello.revocationDigest(),
+            hello.rosterDigest(),
+            hello.withdrawalDigest(),
             hello.keyGeneration(),
             channels,
-            hello.entry())
+            hello.entries())
         .encode();
   }
 

@@ -59,7 +59,8 @@ abstract class SessionProxy implements FrameFilter {
     byte[] message = exchanges.get(receiver).writeMessage(rewriteHandshake(sender, code, payload));
     if (offer != null) {
       message =
-          new Offer(offer.keyGeneration(), offer.rosterVersion(), message).encode(cipher, entropy);
+          new Offer(offer.keyGeneration(), offer.rosterVersion(), offer.rosterDigest(), message)
+              .encode(cipher, entropy);
     } else if (code == Handshake.CONFIRMATION) {
       exchanges.forEach((device, exchange) -> keys.put(device, exchange.deriveKeys()));
     }

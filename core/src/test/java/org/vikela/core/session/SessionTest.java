@@ -31,6 +31,17 @@ class SessionTest {
   }
 
   @Test
+  void crossedDialsLeaveOneSessionThatCompletes() {
+    initiator.remainingBatchCount = 3;
+
+    network.getRadio().openCrossedLinks(network.getDevice(0), network.getDevice(1));
+    network.runUntilLinksClose();
+
+    assertThat(responder.received).containsExactly(3, 2, 1);
+    assertThat(initiator.outcomes).containsExactly(true);
+  }
+
+  @Test
   void cutAtAnyFrameNeverReportsAnUnreadMessageAsAcknowledged() {
     for (int frameCount = 0; !network.getRadio().isCutPending(); frameCount++) {
       initiator.remainingBatchCount = 2;

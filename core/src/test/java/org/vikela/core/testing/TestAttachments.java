@@ -29,7 +29,7 @@ public final class TestAttachments {
     NoteRequest request =
         NoteRequest.of(destination, "referral".getBytes(UTF_8), Priority.URGENT)
             .withAttachments(List.of(attachments));
-    return sender.call(services -> services.messages().send(request)).messageId();
+    return sender.call(services -> TestStatuses.sendSeenNote(services, request));
   }
 
   public static AttachmentList listSent(TestDevice sender, long messageId) {

@@ -1,5 +1,6 @@
 package org.vikela.core.testing;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -9,6 +10,7 @@ import org.vikela.core.file.model.CatalogChange;
 import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.identity.Hub;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.PrivateKeys;
@@ -22,11 +24,40 @@ import org.vikela.core.wire.ByteWriter;
 public final class TestAuthority {
   private final TestNetwork network;
   private final ProgramAuthority authority;
+  private final String name;
   private long wallOffsetMicros;
 
   public TestAuthority(TestNetwork network) {
+    this(network, "", network.getProgram().createAuthority());
+  }
+
+  /** Laptops with different names give their handsets different keys. */
+  public TestAuthority(TestNetwork network, String name, ProgramAuthority authority) {
     this.network = network;
-    authority = network.getProgram().createAuthority().setWallClock(this::getWallMillis);
+    this.name = name;
+    this.authority = authority.setWallClock(this::getWallMillis);
+  }
+
+  /** Returns a copy of this laptop, which chooses indexes as the commands do. */
+  public TestAuthority copyLaptop(String copyName) {
+    PrivateKeys keys = network.getProgram().getProgramKeys();
+    return new TestAuthority(network, copyName, new ProgramAuthority(keys, authority.getRoster()));
+  }
+
+  /** Returns a laptop with a new key for {@code district}. */
+  public TestAuthority delegateLaptop(String laptopName, String district) {
+    PrivateKeys keys = createKeys();
+    authority.getDelegationIssuer().grantDelegation(laptopName, district, keys.getPublicKeys());
+    return new TestAuthority(
+        network, laptopName, new ProgramAuthority(keys, authority.getRoster()));
+  }
+
+  /** Takes the entries of {@code device}, signs the repairs, and gives it the result. */
+  public void mergeWith(TestDevice device) {
+    device.read(
+        services -> authority.getMerger().mergeRoster(services.membership().getRoster().getLog()));
+    authority.getMerger().repairRoster();
+    pushRoster(device);
   }
 
   public void revokeDevice(TestDevice device, TestDevice informed) {
@@ -42,7 +73,7 @@ public final class TestAuthority {
 
   /** Returns the device's roster version after the import. */
   public static int importRoster(Services services, Roster roster) {
-    services.membership().importEntries(roster.getLog(), Member.MAX_VERSION);
+    services.membership().importRoster(roster.getLog());
     return services.membership().getVersion();
   }
 
@@ -63,9 +94,12 @@ public final class TestAuthority {
   }
 
   public TestDevice enrollDevice(DeviceSettings settings) {
-    int index = authority.getRoster().getMembers().size();
+    return enrollDevice(TestNetwork.createEnrolment(authority.listMembers().size()), settings);
+  }
+
+  public TestDevice enrollDevice(Enrolment enrolment, DeviceSettings settings) {
     PrivateKeys keys = createKeys();
-    authority.enroll(TestNetwork.createEnrolment(index), keys.getPublicKeys());
+    int index = authority.enroll(enrolment, keys.getPublicKeys()).index();
     return network.addDevice(new Identity(authority.getRoster(), index, keys), settings, index);
   }
 
@@ -78,6 +112,25 @@ public final class TestAuthority {
             Stream.of(members).map(TestDevice::getDeviceId).toList());
     pushRoster(network.getDevices().toArray(TestDevice[]::new));
     return facility;
+  }
+
+  /**
+   * Lists {@code hubs} in the roster, tells every running device, and gives them mains and a
+   * network.
+   */
+  public void setHubs(TestDevice... hubs) {
+    authority.setSettings(
+        authority
+            .getRoster()
+            .getSettings()
+            .withHubs(
+                Stream.of(hubs).map(hub -> new Hub(hub.getIndex(), hub.getDeviceId())).toList()));
+    pushRoster(
+        network.getDevices().stream().filter(TestDevice::isRunning).toArray(TestDevice[]::new));
+    for (TestDevice hub : hubs) {
+      hub.connectToMains();
+      network.getInternet().connect(hub);
+    }
   }
 
   /** Signs a cut that keeps what {@code source} has of {@code publisher}'s running handset. */
@@ -122,7 +175,8 @@ public final class TestAuthority {
   }
 
   private PrivateKeys createKeys() {
-    byte[] version = new ByteWriter().writeInt(authority.getRoster().getVersion()).toByteArray();
-    return new PrivateKeys(Hashes.computeSha256(version));
+    ByteWriter input = new ByteWriter().writeInt(authority.getRoster().getLog().getEntryCount());
+    return new PrivateKeys(
+        Hashes.computeSha256(input.writeRaw(name.getBytes(StandardCharsets.UTF_8)).toByteArray()));
   }
 }

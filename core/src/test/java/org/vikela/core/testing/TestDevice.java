@@ -1,8 +1,10 @@
 package org.vikela.core.testing;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.vikela.core.identity.Identity;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.cursor.CursorPublisher;
+import org.vikela.core.message.note.CompressedEnvelope;
 import org.vikela.core.platform.DeviceOutput;
 import org.vikela.core.platform.MemoryCounter;
 import org.vikela.core.platform.MemoryStore;
@@ -45,6 +48,8 @@ public final class TestDevice {
   private double remainingJoules = RadioProfile.ANDROID.budget().joules();
   private long timerMicros = Long.MAX_VALUE;
   private long timerSerial;
+  private final Set<String> uplinkEndpoints = new LinkedHashSet<>();
+  private boolean mainsPowered;
   private boolean paused;
   private boolean clockContinuous;
 
@@ -148,8 +153,19 @@ public final class TestDevice {
             PolicySet.DEFAULT.listening(),
             PolicySet.DEFAULT.caching(),
             PolicySet.DEFAULT.crowd(),
-            List.of(CursorPublisher.MIN_SENDERS));
-    device = new Device(identity, settings, policies, platform, takeReading());
+            List.of(CursorPublisher.MIN_SENDERS, CompressedEnvelope.NOTICES));
+    DeviceSettings effective =
+        network.hasCompression ? settings : TestSettings.disableCompressionNotices(settings);
+    device =
+        new Device(
+            identity,
+            mainsPowered
+                ? TestSettings.removeBudget(effective)
+                    .withUplinkEndpoints(List.copyOf(uplinkEndpoints))
+                : effective,
+            policies,
+            platform,
+            takeReading());
     step();
   }
 
@@ -169,6 +185,19 @@ public final class TestDevice {
   /** Takes effect at the next boot. */
   public void setSettings(DeviceSettings settings) {
     this.settings = settings;
+  }
+
+  /** Reboots the device on mains power, and adds an uplink to each of {@code listeners}. */
+  public void connectToMains(TestDevice... listeners) {
+    boolean changed = !mainsPowered;
+    mainsPowered = true;
+    for (TestDevice listener : listeners) {
+      changed |= uplinkEndpoints.add(listener.getDeviceId());
+    }
+    remainingJoules = RadioProfile.Budget.UNLIMITED.joules();
+    if (changed) {
+      boot();
+    }
   }
 
   /** A paused device handles its events and timers only when it resumes. */

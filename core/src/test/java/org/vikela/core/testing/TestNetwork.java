@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
@@ -25,7 +26,11 @@ public final class TestNetwork {
   private final List<NetworkObserver> observers = new ArrayList<>();
   private final TestProgram program;
   private final TestRadio radio;
+  private final TestInternet internet = new TestInternet(this);
   private Router.@Nullable Factory router;
+
+  /** If false, no device sends a notice, so a body of repeated letters loads a link as it is. */
+  final boolean hasCompression;
 
   public TestNetwork(int deviceCount) {
     this(1, deviceCount, DeviceSettings.DEFAULT);
@@ -33,15 +38,34 @@ public final class TestNetwork {
 
   /** Enrols and boots {@code deviceCount} devices, all of which may publish. */
   public TestNetwork(long seed, int deviceCount, DeviceSettings settings) {
+    this(seed, deviceCount, settings, index -> false);
+  }
+
+  /**
+   * The entries at the indexes that {@code readsCompressedNotes} accepts state that, and other
+   * devices send notices. In any other network no note is compressed.
+   */
+  public TestNetwork(
+      long seed, int deviceCount, DeviceSettings settings, IntPredicate readsCompressedNotes) {
     this(
         seed,
         IntStream.range(0, deviceCount).mapToObj(TestNetwork::createEnrolment).toList(),
-        settings);
+        settings,
+        readsCompressedNotes);
   }
 
   public TestNetwork(long seed, List<Enrolment> enrolments, DeviceSettings settings) {
+    this(seed, enrolments, settings, index -> false);
+  }
+
+  private TestNetwork(
+      long seed,
+      List<Enrolment> enrolments,
+      DeviceSettings settings,
+      IntPredicate readsCompressedNotes) {
     SplittableRandom random = new SplittableRandom(seed);
-    program = new TestProgram(seed, enrolments);
+    hasCompression = IntStream.range(0, enrolments.size()).anyMatch(readsCompressedNotes);
+    program = new TestProgram(seed, enrolments, readsCompressedNotes);
     radio = new TestRadio(this, queue, random.split());
     for (int index = 0; index < enrolments.size(); index++) {
       addDevice(program.getIdentity(index), settings, random.nextLong());
@@ -84,6 +108,10 @@ public final class TestNetwork {
 
   public TestRadio getRadio() {
     return radio;
+  }
+
+  public TestInternet getInternet() {
+    return internet;
   }
 
   public EventQueue getQueue() {

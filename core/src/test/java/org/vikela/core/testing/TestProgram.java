@@ -2,6 +2,7 @@ package org.vikela.core.testing;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Identity;
@@ -18,13 +19,21 @@ public final class TestProgram {
 
   /** Enrols {@code enrolments} with their list positions as indexes. */
   public TestProgram(long seed, List<Enrolment> enrolments) {
+    this(seed, enrolments, index -> false);
+  }
+
+  /** The entries at the indexes that {@code readsCompressedNotes} accepts state that. */
+  TestProgram(long seed, List<Enrolment> enrolments, IntPredicate readsCompressedNotes) {
     programKeys =
         new PrivateKeys(Hashes.computeSha256(new ByteWriter().writeLong(seed).toByteArray()));
     ProgramAuthority authority = new ProgramAuthority(programKeys);
     for (Enrolment enrolment : enrolments) {
       PrivateKeys keys = new PrivateKeys(programKeys.deriveSecret("device " + deviceKeys.size()));
+      authority.enroll(
+          enrolment,
+          keys.getPublicKeys()
+              .withReadsCompressedNotes(readsCompressedNotes.test(deviceKeys.size())));
       deviceKeys.add(keys);
-      authority.enroll(enrolment, keys.getPublicKeys());
     }
     roster = authority.getRoster();
   }
@@ -39,6 +48,6 @@ public final class TestProgram {
 
   /** Returns an authority that continues the roster. */
   public ProgramAuthority createAuthority() {
-    return new ProgramAuthority(programKeys, roster);
+    return new ProgramAuthority(programKeys, roster).useConsecutiveIndexes();
   }
 }

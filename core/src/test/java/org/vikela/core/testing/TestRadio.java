@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.vikela.core.platform.ModemProfile;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
 import org.vikela.core.platform.RadioProfile;
@@ -20,6 +22,7 @@ public final class TestRadio {
   static final long LATENCY_MICROS = RadioProfile.ANDROID.link().latencyMicros();
 
   private final TestNetwork network;
+  private final List<TestChannel> channels = new ArrayList<>();
   private final List<List<TestDevice>> uplinks = new ArrayList<>();
   private final EventQueue queue;
   private final SplittableRandom random;
@@ -29,7 +32,9 @@ public final class TestRadio {
   private final TestGroups groups;
   private FrameFilter frameFilter = (sender, frame) -> frame;
   private long baseBytesPerSecond = TestLink.WIFI_BYTES_PER_SECOND;
+  private long dialMicros = RadioProfile.ANDROID.link().dial().micros();
   private int maxLinks = Integer.MAX_VALUE;
+  private boolean meteredUplinks;
   private long nextId;
   private int framesUntilCut = -1;
 
@@ -67,6 +72,9 @@ public final class TestRadio {
 
   /** Takes two devices out of range and cuts their link. */
   public void endContact(TestDevice first, TestDevice second) {
+    if (meteredUplinks && isUplink(first, second)) {
+      network.getInternet().setBlocked(first, second, true);
+    }
     contactIds.remove(Set.of(first, second));
     links.values().stream()
         .filter(link -> link.hasEnd(first) && link.hasEnd(second))
@@ -87,6 +95,13 @@ public final class TestRadio {
       long linkId = nextId++;
       links.put(linkId, new TestLink(linkId, initiator, responder, network));
     }
+  }
+
+  /** Opens a link in each direction, as when two dials cross. */
+  public void openCrossedLinks(TestDevice first, TestDevice second) {
+    openLink(first, second);
+    long linkId = nextId++;
+    links.put(linkId, new TestLink(linkId, second, first, network));
   }
 
   /** Cuts the link of the frame that follows {@code frameCount} delivered ones; -1 cancels. */
@@ -115,6 +130,11 @@ public final class TestRadio {
     baseBytesPerSecond = bytesPerSecond;
   }
 
+  /** Sets the duration of a dial, which by default is that of a handset. */
+  public void setDialMicros(long dialMicros) {
+    this.dialMicros = dialMicros;
+  }
+
   /** Makes a dial fail if either end has {@code linkCount} links on its base bearer. */
   public void setMaxLinks(int linkCount) {
     maxLinks = linkCount;
@@ -140,11 +160,19 @@ public final class TestRadio {
     links.remove(linkId);
   }
 
+  /** Adds a narrowband channel, whose index is also that of each modem on it. */
+  public TestChannel addChannel(ModemProfile profile, long seed) {
+    channels.add(new TestChannel(queue, channels.size(), profile, new SplittableRandom(seed)));
+    return channels.get(channels.size() - 1);
+  }
+
   void resetRadio(TestDevice device) {
     links.values().stream().filter(link -> link.hasEnd(device)).forEach(link -> link.cut(device));
     adverts.setAdvert(device, RadioCommand.SetAdvert.OFF);
     adverts.setScan(device, ScanMode.OFF);
     groups.leaveGroup(device);
+    network.getInternet().resetDevice(device);
+    channels.forEach(channel -> channel.resetModem(device));
   }
 
   void executeCommand(TestDevice device, RadioCommand command) {
@@ -154,9 +182,7 @@ public final class TestRadio {
     } else if (command instanceof RadioCommand.Close close && links.containsKey(close.linkId())) {
       links.get(close.linkId()).closeGracefully(device);
     } else if (command instanceof RadioCommand.Connect connect) {
-      queue.scheduleAfter(
-          RadioProfile.ANDROID.link().dial().micros(),
-          () -> finishSetup(device, connect.address()));
+      queue.scheduleAfter(dialMicros, () -> finishSetup(device, connect.address()));
     } else if (command instanceof RadioCommand.SetAdvert advert) {
       adverts.setAdvert(device, advert);
     } else if (command instanceof RadioCommand.SetScan scan) {
@@ -170,6 +196,12 @@ public final class TestRadio {
     } else if (command instanceof RadioCommand.Reset) {
       resetRadio(device);
     }
+    if (command instanceof RadioCommand.TransmitFrame transmit) {
+      channels.get(transmit.modemIndex()).transmitFrame(device, transmit.bytes());
+    } else if (command instanceof RadioCommand.Reset) {
+      channels.forEach(channel -> channel.reportModem(device));
+    }
+    network.getInternet().executeCommand(device, command);
   }
 
   private void finishSetup(TestDevice initiator, int address) {
@@ -198,10 +230,24 @@ public final class TestRadio {
     return links.values().stream().anyMatch(link -> link.hasEnd(first) && link.hasEnd(second));
   }
 
-  /** Starts a contact whose links are uplinks. */
+  /** Makes {@link #startUplink} open metered links, and not those of release 0.5.0. */
+  public void useMeteredUplinks() {
+    meteredUplinks = true;
+  }
+
+  /** Makes {@code first} keep an uplink to {@code second}, until {@link #endContact}. */
   public void startUplink(TestDevice first, TestDevice second) {
     uplinks.add(List.of(first, second));
-    startContact(first, second);
+    if (!meteredUplinks) {
+      startContact(first, second);
+      return;
+    }
+    network.getInternet().setBlocked(first, second, false);
+    second.connectToMains();
+    first.connectToMains(second);
+    Stream.of(first, second)
+        .filter(end -> !network.getInternet().hasCoverage(end))
+        .forEach(network.getInternet()::connect);
   }
 
   boolean isUplink(TestDevice first, TestDevice second) {

@@ -1,9 +1,11 @@
 package org.vikela.core.testing;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Policies;
 import org.vikela.core.message.cursor.CursorPublisher;
+import org.vikela.core.message.note.CompressedEnvelope;
 import org.vikela.core.platform.FileScale;
 import org.vikela.core.platform.RadioProfile;
 
@@ -35,6 +37,44 @@ public final class TestSettings {
     Policies policies = new Policies(routing, Policies.OWN, Policies.OWN, Policies.OWN, overrides);
     return new DeviceSettings(
         RadioProfile.ANDROID, copyLimit, copyLimit, cacheBytes, FileScale.NONE, policies);
+  }
+
+  static DeviceSettings disableCompressionNotices(DeviceSettings settings) {
+    Policies policies = settings.policies();
+    Map<String, Double> overrides = new HashMap<>(policies.overrides());
+    overrides.put(CompressedEnvelope.NOTICES.key(), 0.0);
+    return new DeviceSettings(
+        settings.radio(),
+        settings.urgentCopyLimit(),
+        settings.routineCopyLimit(),
+        settings.cacheBytes(),
+        settings.fileScale(),
+        new Policies(
+            policies.routing(),
+            policies.listening(),
+            policies.caching(),
+            policies.crowd(),
+            overrides),
+        settings.uplinkEndpoints());
+  }
+
+  /** Returns {@code settings} for a device with no energy budget. */
+  public static DeviceSettings removeBudget(DeviceSettings settings) {
+    RadioProfile radio = settings.radio();
+    return new DeviceSettings(
+        new RadioProfile(
+            radio.advert(),
+            radio.scan(),
+            radio.cpu(),
+            radio.link(),
+            radio.wifi(),
+            RadioProfile.Budget.UNLIMITED),
+        settings.urgentCopyLimit(),
+        settings.routineCopyLimit(),
+        settings.cacheBytes(),
+        settings.fileScale(),
+        settings.policies(),
+        settings.uplinkEndpoints());
   }
 
   /** Returns {@code settings} for a radio that has only its base bearer. */

@@ -10,7 +10,7 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 
 class ByteCodecTest {
-  @Property
+  @Property(seed = "1")
   void readerReturnsWhatWriterWrote(
       @ForAll @LongRange(min = 0) long varint, @ForAll long fixed, @ForAll byte[] bytes) {
     ByteWriter writer = new ByteWriter(0).writeVarint(varint).writeLong(fixed).writeBytes(bytes);

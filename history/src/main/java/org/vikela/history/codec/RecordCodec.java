@@ -1,5 +1,6 @@
 package org.vikela.history.codec;
 
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,12 @@ public final class RecordCodec<T> {
   private final ValueCodec codec;
 
   public RecordCodec(List<Class<? extends T>> types) {
-    codec = ValueCodec.forUnion(List.copyOf(types), Map.of());
+    this(types, Map.of());
+  }
+
+  /** Creates a codec in which the keys of {@code overrides} use their values. */
+  public RecordCodec(List<Class<? extends T>> types, Map<Type, ValueCodec> overrides) {
+    codec = ValueCodec.forUnion(List.copyOf(types), overrides);
   }
 
   public void encode(T record, ByteOutput output) {

@@ -2,6 +2,7 @@ package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,10 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
   private static final String ERASED_RETRACTION_REASON =
       "A restore erased this form's retraction."
           + " Retry only if the worker confirms that she did not retract it.";
+
+  private static final String RETRACTED_ORIGIN_REASON =
+      "The clinic that sent this form onward reports that the worker has retracted it."
+          + " Retry only if the clinic confirms that she did not.";
 
   private record Link(String kind, String field) {}
 
@@ -53,10 +58,14 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     boolean accepted = row.status() == Status.ACCEPTED;
     boolean valid = kind.equals("message") && !isWithheld(entry, onlySubmissions);
     boolean hasBody = kind.equals("message") || kind.equals("quarantined");
-    if (valid && isRetractionErased(entry, row)) {
+    if (valid && isRetractedInLedger(entry, row)) {
       valid = false;
       if (!entry.has("set_aside")) {
-        marks.putObject("set_aside").put("reason", ERASED_RETRACTION_REASON);
+        marks
+            .putObject("set_aside")
+            .put(
+                "reason",
+                isOriginRetracted(entry) ? RETRACTED_ORIGIN_REASON : ERASED_RETRACTION_REASON);
       }
     } else if (valid) {
       posts.addAll(accepted ? Post.listAttachmentPosts(entry) : List.of(note));
@@ -75,7 +84,7 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     } else if (hasBody && !valid && row.possiblySaved() && !entry.has("possibly_forwarded")) {
       marks.put("possibly_forwarded", true);
     }
-    if (!onlySubmissions) {
+    if (!onlySubmissions && entry.hasNonNull("message_id")) {
       LINKS.stream()
           .filter(link -> accepted && entry.has(link.field))
           .forEach(link -> posts.add(Post.ofLink(entry, link.kind, link.field)));
@@ -88,6 +97,28 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     }
     posts.removeIf(post -> isSettled(post, ledger.apply(post)));
     return new DuePosts(posts, marks, awaitsFiles);
+  }
+
+  /**
+   * Records in {@code ledger} that the submission in {@code entry} is retracted, if it is. A
+   * colleague's warning cannot be disputed, so it is recorded once, and a retry overrides it.
+   */
+  static void recordRetraction(JsonNode entry, Ledger ledger) throws IOException {
+    boolean retracted = entry.has("retracted_by");
+    if (!(retracted || isOriginRetracted(entry))
+        || entry.has("accepted_as")
+        || !OpenRosaServer.isSubmission(entry)) {
+      return;
+    }
+    Post note = Post.ofNote(entry);
+    Status status = ledger.getRow(note).status();
+    if (status != Status.ACCEPTED && (retracted || status != Status.RETRACTED)) {
+      ledger.putStatus(note, Status.RETRACTED);
+    }
+  }
+
+  private static boolean isOriginRetracted(JsonNode entry) {
+    return entry.path("origin_warning").asText().equals("retracted");
   }
 
   boolean isFinished() {
@@ -127,7 +158,7 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
   }
 
   /** A retraction ends only by its rejection. A person's retry, or acceptance, overrides it. */
-  private static boolean isRetractionErased(JsonNode entry, Row row) {
+  private static boolean isRetractedInLedger(JsonNode entry, Row row) {
     return row.status() == Status.RETRACTED
         && !entry.has("rejected_retraction")
         && (row.isAt(entry) || !entry.has("accepted_from"));

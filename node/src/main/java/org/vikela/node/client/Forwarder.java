@@ -10,9 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.vikela.node.client.EntryQueue.Task;
 import org.vikela.node.client.Ledger.Progress;
-import org.vikela.node.client.Ledger.Status;
 import org.vikela.node.client.PostSender.Failure;
 import org.vikela.runtime.http.Json;
 
@@ -206,11 +206,8 @@ public final class Forwarder implements Closeable {
   }
 
   private DuePosts updateEntry(JsonNode entry, String readAfter) throws IOException {
-    if (system.takesOnlySubmissions() && entry.has("retracted_by") && !entry.has("accepted_as")) {
-      Post note = Post.ofNote(entry);
-      if (OpenRosaServer.isSubmission(entry) && ledger.getRow(note).status() != Status.ACCEPTED) {
-        ledger.putStatus(note, Status.RETRACTED);
-      }
+    if (system.takesOnlySubmissions()) {
+      DuePosts.recordRetraction(entry, ledger);
     }
     DuePosts due = computeDuePosts(entry);
     queue.updateEntry(entry, due, readAfter);
@@ -239,6 +236,7 @@ public final class Forwarder implements Closeable {
         if (failure != null && !failure.refusal()) {
           retry = failure;
           if (post.isOrdered() || HttpFailures.isOutage(failure.cause())) {
+            markFailing(task, post, failure.cause());
             retryTask(task, entry, failure);
             return;
           }
@@ -250,6 +248,9 @@ public final class Forwarder implements Closeable {
           marked = reportRefusal(task, post, failure.cause());
         }
       }
+    }
+    if (notePosted && marked.has("failing")) {
+      marked = inbox.markEntry(entry, Json.createObject().put("failing", false)).orElse(marked);
     }
     if (!due.marks().isEmpty()) {
       marked = inbox.markEntry(entry, due.marks()).orElse(marked);
@@ -264,6 +265,28 @@ public final class Forwarder implements Closeable {
     } else {
       retryTask(task, entry, retry);
     }
+  }
+
+  /** No answer tells a failing note from an outage, so a person must see it and decide. */
+  private void markFailing(Task task, Post post, IOException cause)
+      throws IOException, InterruptedException {
+    if (task.failedEntry != null && !HttpFailures.isOutage(cause) && !post.entry().has("failing")) {
+      inbox.markEntry(post.entry(), createReasonMark("failing", post, cause));
+    }
+  }
+
+  private static ObjectNode createReasonMark(String markName, Post post, IOException cause) {
+    String file =
+        post.header().has("name")
+            ? "Attachment '" + post.header().path("name").asText() + "': "
+            : "";
+    String reason =
+        cause instanceof ApiException answer
+            ? answer.describeRefusal()
+            : "No answer: " + cause.getMessage();
+    ObjectNode marks = Json.createObject();
+    marks.putObject(markName).put("reason", file + reason);
+    return marks;
   }
 
   private void retryTask(Task task, JsonNode entry, Failure failure) {
@@ -288,20 +311,10 @@ public final class Forwarder implements Closeable {
   /** Returns the entry of {@code post}, with its mark if the device stored one. */
   private JsonNode reportRefusal(Task task, Post post, IOException cause)
       throws IOException, InterruptedException {
-    JsonNode marked = null;
-    if (post.setsEntryAside()) {
-      String file =
-          post.header().has("name")
-              ? "Attachment '" + post.header().path("name").asText() + "': "
-              : "";
-      String reason =
-          cause instanceof ApiException answer
-              ? answer.describeRefusal()
-              : "No answer: " + cause.getMessage();
-      ObjectNode marks = Json.createObject();
-      marks.putObject("set_aside").put("reason", file + reason);
-      marked = inbox.markEntry(post.entry(), marks).orElse(null);
-    }
+    JsonNode marked =
+        post.setsEntryAside()
+            ? inbox.markEntry(post.entry(), createReasonMark("set_aside", post, cause)).orElse(null)
+            : null;
     if (marked == null) {
       task.deferredKeys.add(post.key());
       logEntry(
@@ -331,9 +344,7 @@ public final class Forwarder implements Closeable {
   /** The output is a log, so it omits the content, and a server's reason, which may quote that. */
   private void printEntry(JsonNode entry) throws IOException, InterruptedException {
     ObjectNode redacted = entry.deepCopy();
-    if (redacted.has("set_aside")) {
-      redacted.putObject("set_aside");
-    }
+    Stream.of("set_aside", "failing").filter(redacted::has).forEach(redacted::putObject);
     listener.handleEntry(
         redacted.remove(List.of("body_base64", "quarantined_body_base64", "attachments")));
   }

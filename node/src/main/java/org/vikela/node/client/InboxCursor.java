@@ -51,8 +51,8 @@ public final class InboxCursor {
   }
 
   /**
-   * The {@code indexes} of the notes that were handled as damaged or quarantined. Any entry up to
-   * {@code lastUntrackedIndex} may have been one.
+   * The {@code indexes} of the notes that were handled only as damaged or quarantined. Any entry up
+   * to {@code lastUntrackedIndex} may have been one.
    */
   private record MissingBodies(long lastUntrackedIndex, Set<Long> indexes) {}
 
@@ -86,6 +86,11 @@ public final class InboxCursor {
       position = stored.position;
       stored.indexesByEpoch.forEach((epoch, index) -> markHandled(new Position(index, epoch)));
     }
+  }
+
+  /** Returns false for a listing, after which no program has the entries. */
+  boolean isStored() {
+    return file != null;
   }
 
   /** Keeps the file at its present position until {@link #commitPosition}. */
@@ -136,8 +141,12 @@ public final class InboxCursor {
     return index <= missingBodies.lastUntrackedIndex;
   }
 
-  void addMissingBody(long index) {
-    missingBodies.indexes.add(index);
+  void setBodyMissing(long index, boolean missing) {
+    if (missing) {
+      missingBodies.indexes.add(index);
+    } else {
+      missingBodies.indexes.remove(index);
+    }
   }
 
   /** Returns whether the handled note with {@code index} certainly had its body. */

@@ -95,6 +95,7 @@ public final class InboxReader {
                 + (after.epoch() == InboxCursor.UNKNOWN_EPOCH
                     ? ""
                     : "&after_epoch=" + after.epoch())
+                + (cursor.isStored() ? "" : "&acknowledge=false")
                 + "&limit="
                 + limit
                 + "&wait_s="
@@ -134,12 +135,15 @@ public final class InboxReader {
   private void handleNewEntry(JsonNode entry, Set<Long> repairIndexes)
       throws IOException, InterruptedException {
     long index = entry.path("index").asLong();
-    if (lacksBody(entry)) {
-      cursor.addMissingBody(index);
-    }
-    if (!repairIndexes.contains(index)
-        || !cursor.wasBodyHandled(entry.path("accepted_from").asLong())) {
+    long earlierIndex = entry.path("accepted_from").asLong();
+    boolean bodyHandled = earlierIndex != 0 && cursor.wasBodyHandled(earlierIndex);
+    if (!bodyHandled || !repairIndexes.contains(index)) {
       handler.handleEntry(cursor.getOwner().addDeviceFields(entry));
+    }
+    cursor.setBodyMissing(index, lacksBody(entry) && !bodyHandled);
+    if (entry.path("kind").asText().equals("message")) {
+      // After a restore, the earlier entry can get a second successor.
+      cursor.setBodyMissing(earlierIndex, false);
     }
   }
 

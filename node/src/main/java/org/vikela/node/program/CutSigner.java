@@ -17,6 +17,8 @@ import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.CatalogCuts;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.Scope;
+import org.vikela.core.identity.ScopeSet;
 import org.vikela.node.client.ApiException;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.store.DataDirectory;
@@ -24,6 +26,9 @@ import org.vikela.runtime.store.DataDirectory;
 /** Signs former publishers' {@link CatalogCut}s from the catalog of a running device. */
 public record CutSigner(Path programDirectory, DeviceClient client, Consumer<String> eventLog) {
   private static final String CHANGES_PATH = "/v1/catalog/changes";
+
+  private static final String MISSING_DISTRICTS =
+      "this device lacks the catalog of a district in which that publisher may have signed; use a hub or a device with no district";
 
   /** How many of a revoked handset's latest kept changes a first cut reports. */
   private static final int REPORTED_CHANGE_COUNT = 5;
@@ -39,6 +44,16 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
   /** Returns the device's changes by {@code handset}, in their order of arrival. */
   public List<JsonNode> listChanges(Member handset) throws IOException {
     return selectChanges(fetchChanges(handset), handset);
+  }
+
+  /** Logs a warning if the device does not replicate every log that {@code handset} can have. */
+  public void warnOfMissingDistricts(Member handset) throws IOException {
+    Roster roster = readRoster();
+    Member device = roster.findMember(client.getJson("/v1/status").path("device_id").asText());
+    if (device != null && !hasAllLogs(roster, device, handset)) {
+      eventLog.accept(
+          "Warning: " + MISSING_DISTRICTS + ". A first cut suspends what is not listed.");
+    }
   }
 
   /**
@@ -77,20 +92,45 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
       return false;
     }
     try {
-      requireEnrolledDevice(roster);
-      signFirstCuts(cuts, handsets);
-      return true;
+      Member device = requireEnrolledDevice(roster);
+      List<Member> outsiders = new ArrayList<>(handsets);
+      outsiders.removeIf(handset -> hasAllLogs(roster, device, handset));
+      if (!outsiders.isEmpty()) {
+        reportMissingCuts(outsiders, MISSING_DISTRICTS);
+        handsets.removeAll(outsiders);
+      }
+      if (!handsets.isEmpty()) {
+        signFirstCuts(cuts, handsets);
+      }
+      return !handsets.isEmpty();
     } catch (IOException | IllegalArgumentException e) {
-      eventLog.accept(
-          "Warning: no cut of library changes was signed for %s: %s. Until a later push or 'vikela program cut' signs one, devices may hide a revoked publisher's titles, and accept a retired one's new titles"
-              .formatted(
-                  handsets.stream()
-                      .map(handset -> handset.enrolment().deviceId())
-                      .distinct()
-                      .collect(Collectors.joining(", ")),
-                  e.getMessage()));
+      reportMissingCuts(handsets, String.valueOf(e.getMessage()));
       return false;
     }
+  }
+
+  /** A publisher in no district can sign in any, and one that has moved has signed in several. */
+  private static boolean hasAllLogs(Roster roster, Member device, Member publisher) {
+    ScopeSet scopes = ScopeSet.forDevice(device.index(), getScope(device), roster.getSettings());
+    return scopes.all()
+        || (!ScopeSet.forDevice(publisher.index(), getScope(publisher), roster.getSettings()).all()
+            && roster.listEntries(publisher.index()).stream()
+                .allMatch(entry -> scopes.containsScope(getScope(entry.getMember()))));
+  }
+
+  private static Scope getScope(Member member) {
+    return Scope.fromDistrict(member.enrolment().district());
+  }
+
+  private void reportMissingCuts(List<Member> handsets, String reason) {
+    eventLog.accept(
+        "Warning: no cut of library changes was signed for %s: %s. Until a later push or 'vikela program cut' signs one, devices may hide a revoked publisher's titles, and accept a retired one's new titles"
+            .formatted(
+                handsets.stream()
+                    .map(handset -> handset.enrolment().deviceId())
+                    .distinct()
+                    .collect(Collectors.joining(", ")),
+                reason));
   }
 
   /** Logs each handset of which the device suspends changes, unless its cut is final. */
@@ -198,7 +238,7 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
   }
 
   /** A withdrawn handset has not received the catalog's latest entries, and passes on no cut. */
-  private void requireEnrolledDevice(Roster roster) throws IOException {
+  private Member requireEnrolledDevice(Roster roster) throws IOException {
     JsonNode status = client.getJson("/v1/status");
     Member latest = roster.findMember(status.path("device_id").asText());
     if (latest == null
@@ -206,6 +246,7 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
         || latest.generation() > Member.getGenerationOf(status.path("incarnation").asLong())) {
       throw new IllegalArgumentException("this device is not enrolled");
     }
+    return latest;
   }
 
   private JsonNode fetchChanges(Member handset) throws IOException {

@@ -26,7 +26,8 @@ final class HandsetStaging {
   private static final long DIRECTORY_BYTES = 12 << 10;
 
   /** The content of one data directory, apart from the roster. */
-  record Item(String directoryName, String deviceId, byte[] keySeed) {}
+  record Item(
+      String directoryName, String deviceId, byte[] keySeed, boolean readsCompressedNotes) {}
 
   private final Path programDirectory;
   private final Path directory;
@@ -108,7 +109,7 @@ final class HandsetStaging {
   private void writeItem(Item item) {
     try {
       new DataDirectory(stagedDevices.resolve(item.directoryName()))
-          .writeEnrolment(item.deviceId(), item.keySeed());
+          .writeEnrolment(item.deviceId(), item.keySeed(), item.readsCompressedNotes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,8 +19,6 @@ import org.vikela.runtime.enrol.EnrolmentCode;
  * @param predecessorRevoked whether the handset to replace was revoked before the invitation
  * @param facilities the facilities to join, each of which is created if it does not exist
  * @param used whether it has enrolled a device, which a restored roster may lack
- * @param revision increases with each saved change, see {@link InvitationCorrections}; 0 if
- *     unchanged
  */
 public record Invitation(
     String symbols,
@@ -29,8 +27,7 @@ public record Invitation(
     boolean predecessorRevoked,
     List<Enrolment> facilities,
     long expiryEpochSeconds,
-    boolean used,
-    long revision) {
+    boolean used) {
   /** Whether an invitation can enrol a new key, and if not, why. */
   public enum State {
     OPEN,
@@ -62,8 +59,7 @@ public record Invitation(
         predecessorRevoked,
         facilities,
         expiryEpochSeconds,
-        used,
-        revision);
+        used);
   }
 
   Invitation withDetails(Enrolment newEnrolment, List<Enrolment> newFacilities) {
@@ -74,20 +70,7 @@ public record Invitation(
         predecessorRevoked,
         newFacilities,
         expiryEpochSeconds,
-        used,
-        revision);
-  }
-
-  Invitation withRevision(long newRevision) {
-    return new Invitation(
-        symbols,
-        enrolment,
-        generation,
-        predecessorRevoked,
-        facilities,
-        expiryEpochSeconds,
-        used,
-        newRevision);
+        used);
   }
 
   Invitation retainFacilities(Predicate<String> facilityIdFilter) {
@@ -101,19 +84,16 @@ public record Invitation(
   /** Returns this invitation as if it preceded its id's revocation, which then ends it. */
   Invitation markRevoked() {
     return new Invitation(
-        symbols, enrolment, generation, false, facilities, expiryEpochSeconds, used, revision);
+        symbols, enrolment, generation, false, facilities, expiryEpochSeconds, used);
+  }
+
+  Invitation markExpired() {
+    return new Invitation(symbols, enrolment, generation, predecessorRevoked, facilities, 0, used);
   }
 
   Invitation markUsed() {
     return new Invitation(
-        symbols,
-        enrolment,
-        generation,
-        predecessorRevoked,
-        facilities,
-        expiryEpochSeconds,
-        true,
-        revision);
+        symbols, enrolment, generation, predecessorRevoked, facilities, expiryEpochSeconds, true);
   }
 
   void signEntries(ProgramAuthority authority, PublicKeys keys) {

@@ -15,8 +15,6 @@ import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.runtime.enrol.EnrolmentCode;
-import org.vikela.runtime.http.Json;
-import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.KeyFile;
 
 /** The invitations of a locked programme while they are being changed. */
@@ -26,11 +24,13 @@ final class InvitationEditor {
   private final Map<String, String> newIdsByKey = new HashMap<>();
   private final Set<String> usedSelectors = new HashSet<>();
   private final SecureRandom random = new SecureRandom();
+  private final InvitationStore store;
   private final List<Invitation> storedInvitations;
 
   InvitationEditor(Invitations invitations) throws IOException {
     this.invitations = invitations;
-    storedInvitations = invitations.readInvitations();
+    store = new InvitationStore(invitations.directory());
+    storedInvitations = store.getSet().listInvitations();
     storedInvitations.forEach(this::putInvitation);
   }
 
@@ -69,9 +69,8 @@ final class InvitationEditor {
 
   /** Applies {@code edit} to every invitation, and saves them if any has changed. */
   void updateInvitations(UnaryOperator<Invitation> edit) throws IOException {
-    Map<String, Invitation> previous = Map.copyOf(invitationsById);
     invitationsById.replaceAll((id, invitation) -> edit.apply(invitation));
-    saveInvitationsIfChanged(!invitationsById.equals(previous));
+    saveInvitations();
   }
 
   /** Returns the symbols of a code whose selector no invitation has. */
@@ -105,28 +104,9 @@ final class InvitationEditor {
     }
   }
 
-  /** Ends a command that is no preview. */
-  void saveInvitationsIfChanged(boolean changed) throws IOException {
-    if (changed) {
-      saveInvitations();
-    } else {
-      invitations.recordLaterRevisions();
-      new ProgramRosterFile(invitations.directory()).saveInvitations(storedInvitations);
-    }
-  }
-
+  /** Also brings an outdated copy up to date, so it ends every command that is no preview. */
   void saveInvitations() throws IOException {
-    invitations.recordLaterRevisions();
-    List<Invitation> saved =
-        InvitationCorrections.assignRevisions(
-            storedInvitations,
-            Facilities.assignVillages(invitationsById.values()),
-            invitations.clock());
-    new ProgramRosterFile(invitations.directory()).saveInvitations(saved);
-    DurableFiles.writeAtomically(invitations.getFile(), Json.MAPPER.writeValueAsBytes(saved));
-    // Last, so that a command that fails changes no code.
-    new CancelledCodes(invitations.directory()).recordRemovals(storedInvitations, saved);
-    new InvitationCorrections(invitations.directory()).recordCorrections(storedInvitations, saved);
+    store.saveSet(store.getSet().applyEdits(storedInvitations, invitationsById.values()));
   }
 
   /**

@@ -7,13 +7,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Names;
@@ -21,6 +25,10 @@ import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.RosterEntry;
+import org.vikela.core.identity.RosterMerger;
+import org.vikela.node.store.UserDirectories;
+import org.vikela.runtime.store.Backup;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DirectoryLock;
 import org.vikela.runtime.store.DurableFiles;
@@ -33,6 +41,9 @@ import org.vikela.runtime.store.KeyFile;
 public final class ProgramDirectory implements Closeable {
   static final String KEY_FILE = "program.key";
 
+  /** What an enrolment team's laptop has instead of {@link #KEY_FILE}. */
+  static final String DELEGATED_KEY_FILE = "laptop.key";
+
   /** A new handset's roster entry, and the data directory that is to be moved to the handset. */
   public record Handset(Member member, DataDirectory dataDirectory) {}
 
@@ -40,16 +51,15 @@ public final class ProgramDirectory implements Closeable {
   private final DirectoryLock lock;
   private final HandsetStaging staging;
 
-  private ProgramDirectory(Path directory, boolean requiresLatestRoster) throws IOException {
+  /** The roster of the file, which only the holder of the lock changes. Null until needed. */
+  private @Nullable Roster roster;
+
+  private ProgramDirectory(Path directory) throws IOException {
     this.directory = directory;
     staging = new HandsetStaging(directory);
-    new RosterStamp(directory).markUnopenedDirectory();
     lock = DirectoryLock.acquireWhenFree(directory);
     try {
       staging.resolveDirectories();
-      if (requiresLatestRoster) {
-        new RosterCopy(directory).requireLatestRoster();
-      }
     } catch (IOException | IllegalArgumentException e) {
       lock.close();
       throw e;
@@ -68,40 +78,64 @@ public final class ProgramDirectory implements Closeable {
       throws IOException {
     requireValidIds(enrolments);
     DurableFiles.createDirectories(directory);
-    try (ProgramDirectory program = new ProgramDirectory(directory, true)) {
-      boolean hasKey = hasProgramKey(directory);
+    try (ProgramDirectory program = new ProgramDirectory(directory)) {
+      boolean hasKey = hasKey(directory);
       if (Files.exists(getRosterFile(directory)) ? program.readRoster().getVersion() > 0 : hasKey) {
         throw new IllegalArgumentException(
             directory + " already holds a programme; add devices with 'vikela program enroll'");
       }
       if (!hasKey) {
         byte[] seed = KeyFile.generateSeed();
-        program.saveRoster(new ProgramAuthority(new PrivateKeys(seed)).encodeRoster());
+        new ProgramRosterFile(directory)
+            .saveRoster(new ProgramAuthority(new PrivateKeys(seed)).encodeRoster());
+        program.roster = null;
         KeyFile.writeSeed(directory.resolve(KEY_FILE), seed);
       }
-      return program.enrollDevices(enrolments, memberIdsByFacility);
+      ProgramAuthority authority = program.loadAuthority();
+      return program.enrollDevices(
+          hasKey ? authority : authority.useConsecutiveIndexes(), enrolments, memberIdsByFacility);
     }
   }
 
   public static ProgramDirectory open(Path directory) throws IOException {
-    if (!hasProgramKey(directory)) {
+    if (!hasKey(directory)) {
       throw new IllegalArgumentException(
           directory + " has no " + KEY_FILE + "; create a programme with 'vikela program init'");
     }
-    return new ProgramDirectory(directory, true);
+    return new ProgramDirectory(directory);
   }
 
-  /** Opens a programme whose roster may be outdated, so the caller must sign no entry. */
-  static ProgramDirectory openUnchecked(Path directory) throws IOException {
-    return new ProgramDirectory(directory, false);
+  public static boolean hasKey(Path directory) {
+    return Files.exists(getKeyFile(directory));
   }
 
-  static boolean hasProgramKey(Path directory) {
-    return Files.exists(directory.resolve(KEY_FILE));
+  /** Returns the programme's key, or else a delegated one if there is that. */
+  static Path getKeyFile(Path directory) {
+    Path delegated = directory.resolve(DELEGATED_KEY_FILE);
+    Path own = directory.resolve(KEY_FILE);
+    return Files.exists(delegated) && !Files.exists(own) ? delegated : own;
+  }
+
+  static PrivateKeys readSignerKeys(Path directory) throws IOException {
+    return KeyFile.readKeys(getKeyFile(directory));
   }
 
   public static PrivateKeys readProgramKeys(Path directory) throws IOException {
-    return KeyFile.readKeys(directory.resolve(KEY_FILE));
+    if (getKeyFile(directory).endsWith(DELEGATED_KEY_FILE)) {
+      throw new IllegalArgumentException(
+          directory + " has a delegated key; this needs " + KEY_FILE + ", which headquarters has");
+    }
+    return readSignerKeys(directory);
+  }
+
+  /**
+   * Returns a file of this user for the key of {@code directory}, which no restore of it affects.
+   */
+  public static Path getStateFile(Path directory, String suffix) throws IOException {
+    byte[] signingKey = readSignerKeys(directory).getPublicKeys().signingKey();
+    return UserDirectories.getStateDirectory()
+        .resolve("rosters")
+        .resolve(HexFormat.of().formatHex(signingKey) + suffix);
   }
 
   public static Path getRosterFile(Path directory) {
@@ -112,8 +146,21 @@ public final class ProgramDirectory implements Closeable {
     return directory.resolve("devices");
   }
 
+  Path getPath() {
+    return directory;
+  }
+
+  /** Copies all but the handsets' directories to the new directory {@code target}. */
+  public void writeBackup(Path target) throws IOException {
+    readRoster();
+    Backup.copyFlatDirectory(directory, target);
+  }
+
   public Roster readRoster() throws IOException {
-    return DataDirectory.readRoster(getRosterFile(directory));
+    if (roster == null) {
+      roster = DataDirectory.readRoster(getRosterFile(directory));
+    }
+    return roster;
   }
 
   public List<Handset> enrollDevices(List<Enrolment> enrolments) throws IOException {
@@ -178,6 +225,11 @@ public final class ProgramDirectory implements Closeable {
   public <T> T changeRoster(Function<ProgramAuthority, T> change) throws IOException {
     ProgramAuthority authority = loadAuthority();
     T result = change.apply(authority);
+    saveChanges(authority);
+    return result;
+  }
+
+  private void saveChanges(ProgramAuthority authority) throws IOException {
     Roster previous = readRoster();
     updateInvitations(
         invitation ->
@@ -185,8 +237,53 @@ public final class ProgramDirectory implements Closeable {
                 id ->
                     !Facilities.endsMembership(
                         previous, authority, id, invitation.enrolment().deviceId())));
-    saveRoster(authority.encodeRoster());
-    return result;
+    saveRoster(authority, authority.encodeRoster());
+  }
+
+  /**
+   * Applies {@code merge}, which returns a count of new entries, and signs the repairs that need no
+   * person. Returns whether the roster has changed.
+   */
+  public boolean mergeRoster(ToIntFunction<RosterMerger> merge, Consumer<String> eventLog)
+      throws IOException {
+    ProgramAuthority authority = loadAuthority();
+    int previousCount = authority.getMerger().getEntryCount();
+    int mergedCount = merge.applyAsInt(authority.getMerger());
+    List<String> facilityIds = authority.getMerger().repairRoster();
+    if (authority.getMerger().getEntryCount() == previousCount) {
+      return false;
+    }
+    saveChanges(authority);
+    if (mergedCount > 0) {
+      eventLog.accept(
+          "Changes from other laptops that %s now has: %d. Back it up."
+              .formatted(getRosterFile(directory), mergedCount));
+    }
+    facilityIds.forEach(id -> eventLog.accept("Signed a new key for facility " + id + "."));
+    return true;
+  }
+
+  /** As {@link #mergeRoster}, for the {@link UnpushedEntries}. */
+  public boolean mergeUnpushedEntries(Consumer<String> eventLog) throws IOException {
+    List<RosterEntry> entries = new UnpushedEntries(directory).readEntries();
+    return mergeRoster(merger -> merger.mergeEntries(entries), eventLog);
+  }
+
+  /**
+   * Adds the invitations in {@code rosterFile} if it is of this key. It confirms no code. Returns
+   * whether any was new.
+   */
+  public boolean mergeInvitations(Path rosterFile, Consumer<String> eventLog) throws IOException {
+    InvitationStore store = new InvitationStore(directory);
+    InvitationSet previous = store.getSet();
+    InvitationSet other =
+        InvitationSet.decrypt(ProgramRosterFile.readTrailer(rosterFile), store.getCipher());
+    store.mergeSet(other == null ? InvitationSet.EMPTY : other, false);
+    boolean changed = !store.getSet().equals(previous);
+    if (changed) {
+      eventLog.accept(Invitations.MERGE_NOTICE);
+    }
+    return changed;
   }
 
   /** Renames a village in the invitations and then the roster, so a crash leaves it repeatable. */
@@ -200,7 +297,7 @@ public final class ProgramDirectory implements Closeable {
                 ? invitation.withDetails(
                     invitation.enrolment().withVillage(name), invitation.facilities())
                 : invitation);
-    saveRoster(authority.encodeRoster());
+    saveRoster(authority, authority.encodeRoster());
   }
 
   @Override
@@ -231,9 +328,19 @@ public final class ProgramDirectory implements Closeable {
     requireValidIds(enrolments);
     List<Handset> handsets = new ArrayList<>();
     List<HandsetStaging.Item> items = new ArrayList<>();
+    // A programme that may have handsets of release 0.5.0 gets directories which that can run.
+    Roster known = authority.getRoster();
+    boolean readsCompressedNotes =
+        known.findFirstMember(
+                member ->
+                    member.isActiveDevice()
+                        && !known.getSignedEntry(member).getKeys().readsCompressedNotes())
+            == null;
     for (Enrolment enrolment : enrolments) {
       byte[] seed = KeyFile.generateSeed();
-      Member member = change.apply(authority, enrolment, new PrivateKeys(seed).getPublicKeys());
+      PublicKeys keys =
+          new PrivateKeys(seed).getPublicKeys().withReadsCompressedNotes(readsCompressedNotes);
+      Member member = change.apply(authority, enrolment, keys);
       String name =
           enrolment.deviceId() + (member.generation() == 0 ? "" : "@" + (member.generation() + 1));
       Path path = getDevicesDirectory(directory).resolve(name);
@@ -241,13 +348,13 @@ public final class ProgramDirectory implements Closeable {
         throw new FileAlreadyExistsException(path.toString());
       }
       handsets.add(new Handset(member, new DataDirectory(path)));
-      items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed));
+      items.add(new HandsetStaging.Item(name, enrolment.deviceId(), seed, readsCompressedNotes));
     }
     joinFacilities(authority, memberIdsByFacility);
-    byte[] roster = authority.encodeRoster();
+    byte[] encoded = authority.encodeRoster();
     try {
-      staging.writeDirectories(items, roster);
-      saveRoster(roster);
+      staging.writeDirectories(items, encoded);
+      saveRoster(authority, encoded);
     } finally {
       staging.resolveDirectories();
     }
@@ -260,7 +367,7 @@ public final class ProgramDirectory implements Closeable {
       throws IOException {
     Map<String, Enrolment> firstMembers =
         Facilities.findFirstMembers(
-            new Invitations(directory, Clock.systemUTC()).listOpenInvitations());
+            new Invitations(directory, Clock.systemUTC()).listOpenInvitations(readRoster()));
     memberIdsByFacility.forEach(
         (id, memberIds) -> {
           Enrolment first = firstMembers.get(id);
@@ -284,12 +391,17 @@ public final class ProgramDirectory implements Closeable {
 
   /** Returns a signer that continues the roster. Its changes are not saved. */
   public ProgramAuthority loadAuthority() throws IOException {
-    return new ProgramAuthority(readProgramKeys(directory), readRoster())
+    return new ProgramAuthority(readSignerKeys(directory), readRoster())
         .setWallClock(System::currentTimeMillis);
   }
 
-  void saveRoster(byte[] roster) throws IOException {
-    new ProgramRosterFile(directory).saveRoster(roster);
+  /** {@code encoded} is the roster of {@code authority}, which must sign nothing afterwards. */
+  void saveRoster(ProgramAuthority authority, byte[] encoded) throws IOException {
+    int previousCount = readRoster().getLog().getEntryCount();
+    roster = null;
+    new ProgramRosterFile(directory).saveRoster(encoded);
+    roster = authority.getRosterView();
+    new UnpushedEntries(directory).addEntries(roster.getLog(), previousCount);
   }
 
   private interface RosterChange {

@@ -2,13 +2,18 @@ package org.vikela.node.program;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.vikela.core.identity.Delegation;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.ProgramAuthority;
 
 /**
  * The devices that a programme lists, and the facilities of which they are members.
@@ -34,6 +39,24 @@ public record Register(
         statedColumnsById);
   }
 
+  /** Omits the rows of other districts, if {@code authority} has a delegated key. */
+  Register selectDistrict(ProgramAuthority authority) {
+    Delegation delegation = authority.getDelegationIssuer().findOwnDelegation();
+    if (delegation == null) {
+      return this;
+    }
+    Set<String> ownIds = new HashSet<>();
+    for (Enrolment row : enrolments) {
+      Member member = authority.findMember(row.deviceId());
+      String district =
+          member == null ? authority.spellDistrict(row.district()) : member.enrolment().district();
+      if (district.equals(delegation.district()) || (member == null && district.isEmpty())) {
+        ownIds.add(row.deviceId());
+      }
+    }
+    return selectDevices(ownIds::contains);
+  }
+
   /** Fills in the right to publish and the facilities of devices that state none. */
   public Register inheritInvitations(List<Invitation> invitations) {
     Map<String, List<Enrolment>> statedFacilities = indexFacilitiesByMember();
@@ -52,7 +75,8 @@ public record Register(
       if (invitation.generation() == 0
           && invitation.enrolment().publisher()
           && (columns == null || !columns.contains("publisher"))) {
-        enrolmentsById.put(id, new Enrolment(id, listed.name(), listed.village(), true));
+        enrolmentsById.put(
+            id, new Enrolment(id, listed.name(), listed.village(), true, listed.district()));
       }
       if (!statedFacilities.containsKey(id) && (columns == null || !listsAllMemberships)) {
         for (Enrolment facility : invitation.facilities()) {

@@ -3,8 +3,10 @@ package org.vikela.node.program;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
@@ -36,10 +38,14 @@ record RegisterAmbiguities(Roster before, ProgramAuthority after) {
             .filter(Member::isActiveDevice)
             .map(Member::villageIndex)
             .collect(Collectors.toSet());
+    Set<Integer> formerIndexes =
+        IntStream.range(0, before.getLog().getEntryCount())
+            .mapToObj(position -> before.getLog().readMember(position).villageIndex())
+            .collect(Collectors.toSet());
     return before.getMembers().stream()
         .filter(
             device -> device.isActiveDevice() && !occupiedIndexes.contains(device.villageIndex()))
-        .filter(device -> getLatestEntry(device).villageIndex() >= before.getVillageCount())
+        .filter(device -> !formerIndexes.contains(getLatestEntry(device).villageIndex()))
         .map(
             device ->
                 ("every device leaves village '%s', and village '%s' is new. If that is a new name, run"
@@ -70,7 +76,7 @@ record RegisterAmbiguities(Roster before, ProgramAuthority after) {
   }
 
   private Member getLatestEntry(Member entry) {
-    return after.listMembers().get(entry.index());
+    return Objects.requireNonNull(after.findMember(entry.index()));
   }
 
   private static boolean hasCommonMember(Member first, Member second) {

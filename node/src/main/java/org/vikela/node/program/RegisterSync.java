@@ -81,24 +81,25 @@ public final class RegisterSync {
   /** The working devices and open invitations with no row and no {@link Options#missingActions}. */
   private final Set<String> undecidedIds = new TreeSet<>();
 
-  private boolean invitationsChanged;
-
   /**
    * Plans the changes, and writes nothing. {@code program} must stay open until they are applied.
    */
   public RegisterSync(
-      ProgramDirectory program, Invitations storedInvitations, Register register, Options options)
+      ProgramDirectory program,
+      Invitations storedInvitations,
+      Register wholeRegister,
+      Options options)
       throws IOException {
-    ProgramDirectory.requireValidIds(register.enrolments());
+    ProgramDirectory.requireValidIds(wholeRegister.enrolments());
     this.program = program;
-    this.register = register;
+    trial = program.loadAuthority();
+    register = wholeRegister.selectDistrict(trial);
     this.options = options;
     facilitiesByMember = register.indexFacilitiesByMember();
-    listedIds = collectIds(register.enrolments());
+    listedIds = collectIds(wholeRegister.enrolments());
     invitations = new InvitationEditor(storedInvitations);
     expiryEpochSeconds =
         storedInvitations.clock().instant().plus(options.validity()).getEpochSecond();
-    trial = program.loadAuthority();
     villageKeys =
         trial.listMembers().stream()
             .map(member -> member.enrolment().village())
@@ -152,14 +153,14 @@ public final class RegisterSync {
    * between the two, a new plan has the rest.
    */
   public List<ProgramDirectory.Handset> applyChanges() throws IOException {
-    invitations.saveInvitationsIfChanged(invitationsChanged);
+    invitations.saveInvitations();
     ProgramAuthority authority = program.loadAuthority();
     rosterSteps.forEach(step -> step.accept(authority));
     if (!directoryIds.isEmpty()) {
       Register added = selectAddedDevices();
       return program.enrollDevices(authority, added.enrolments(), added.memberIdsByFacility());
     } else if (!rosterSteps.isEmpty()) {
-      program.saveRoster(authority.encodeRoster());
+      program.saveRoster(authority, authority.encodeRoster());
     }
     return List.of();
   }
@@ -177,7 +178,9 @@ public final class RegisterSync {
             });
     for (Member member : List.copyOf(trial.listMembers())) {
       String id = member.enrolment().deviceId();
-      if (member.isActiveDevice() && !listedIds.contains(id)) {
+      if (member.isActiveDevice()
+          && !listedIds.contains(id)
+          && (trial.mayChange(member) || getMissingAction(id) != Action.KEEP)) {
         Action action = getMissingAction(id);
         undecidedIds.add(id);
         changes.add(new Change(action, id, MISSING));
@@ -206,7 +209,6 @@ public final class RegisterSync {
     if (getMissingAction(id) != Action.KEEP) {
       changes.add(new Change(Action.UNINVITE, id, MISSING));
       invitations.removeInvitation(id);
-      invitationsChanged = true;
     } else if (invitation.generation() == 0) {
       changes.add(new Change(Action.KEEP, id, "invited, but " + MISSING));
     }
@@ -267,9 +269,8 @@ public final class RegisterSync {
             revoked != null,
             facilities,
             expiryEpochSeconds,
-            false,
-            0);
-    putInvitation(invitation);
+            false);
+    invitations.putInvitation(invitation);
     newInvitations.add(invitation);
     changes.add(new Change(Action.INVITE, row.deviceId(), describeDevice(row, facilities)));
   }
@@ -289,7 +290,8 @@ public final class RegisterSync {
       String name = (statedColumns.contains("name") ? row : invited).name();
       String village = (statedColumns.contains("village") ? row : invited).village();
       return open.withDetails(
-              new Enrolment(row.deviceId(), name, village, publisher), open.facilities())
+              new Enrolment(row.deviceId(), name, village, publisher, row.district()),
+              open.facilities())
           .retainFacilities(
               id -> !register.listsAllMemberships() || collectIds(facilities).contains(id));
     }
@@ -305,7 +307,7 @@ public final class RegisterSync {
     Invitation saved = renewsCode ? edited.withSymbols(invitations.generateSymbols()) : edited;
     (renewsCode ? newInvitations : earlierInvitations).add(saved);
     if (!saved.equals(open)) {
-      putInvitation(saved);
+      invitations.putInvitation(saved);
       changes.add(
           new Change(
               Action.EDIT,
@@ -318,7 +320,8 @@ public final class RegisterSync {
 
   /** Members leave first, so that a full facility has room for those who join. */
   private void planFacilities() {
-    List<Member> facilities = trial.listMembers().stream().filter(Member::isFacility).toList();
+    List<Member> facilities =
+        trial.listMembers().stream().filter(Member::isFacility).filter(trial::mayChange).toList();
     if (register.listsAllMemberships()) {
       facilities.forEach(this::planDepartures);
     }
@@ -344,6 +347,7 @@ public final class RegisterSync {
     List<String> leavingIds =
         listMemberIds(facilityId).stream()
             .filter(id -> listedIds.contains(id) && !expectedIds.contains(id))
+            .filter(id -> trial.mayChange(trial.getMember(id)))
             .toList();
     if (!leavingIds.isEmpty()) {
       addRosterStep(authority -> authority.removeFacilityMembers(facilityId, leavingIds));
@@ -386,18 +390,14 @@ public final class RegisterSync {
   /** Includes revoked members, whose replacements would rejoin. */
   private List<String> listMemberIds(String facilityId) {
     return Facilities.listAssignedIndexes(trial.findMember(facilityId)).stream()
-        .map(index -> trial.listMembers().get(index).enrolment().deviceId())
+        .flatMap(index -> Stream.ofNullable(trial.findMember(index)))
+        .map(member -> member.enrolment().deviceId())
         .toList();
   }
 
   private void addRosterStep(Consumer<ProgramAuthority> step) {
     step.accept(trial);
     rosterSteps.add(step);
-  }
-
-  private void putInvitation(Invitation invitation) {
-    invitations.putInvitation(invitation);
-    invitationsChanged = true;
   }
 
   private static Set<String> collectIds(List<Enrolment> enrolments) {
@@ -419,6 +419,9 @@ public final class RegisterSync {
     }
     if (!before.village().equals(after.village())) {
       parts.add("village '%s' to %s".formatted(before.village(), describeVillage(after.village())));
+    }
+    if (!before.district().equals(after.district())) {
+      parts.add("district '%s' to '%s'".formatted(before.district(), after.district()));
     }
     if (before.publisher() != after.publisher()) {
       parts.add(after.publisher() ? "may publish" : "may no longer publish");

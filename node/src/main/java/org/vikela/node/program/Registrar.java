@@ -4,11 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
@@ -25,22 +26,28 @@ final class Registrar implements EnrolmentProtocol.Program {
   static final int MAX_WRONG_ATTEMPTS = 10;
 
   private final Invitations invitations;
-  private final PrivateKeys programKeys;
+  private final PrivateKeys signerKeys;
+  private final PublicKeys programKeys;
   private final Map<String, Integer> wrongAttemptCounts = new HashMap<>();
 
   /** Fair, so that devices are served in their order of arrival. */
   private final ReentrantLock admissionLock = new ReentrantLock(true);
 
+  /** Guarded by {@link #admissionLock}. It is never stored, since a restore would repeat it. */
+  private int lastIndex = -1;
+
   private Map<String, Invitation> invitationsBySelector = Map.of();
-  private @Nullable FileVersion loadedVersion;
+  private Set<String> unconfirmedCodes = Set.of();
+  private List<FileVersion> loadedVersions = List.of();
 
   Registrar(Invitations invitations) throws IOException {
     this.invitations = invitations;
     try (ProgramDirectory program = ProgramDirectory.open(invitations.directory())) {
       // Reports a damaged programme at startup.
       program.loadAuthority();
+      programKeys = program.readRoster().getProgramKeys();
     }
-    programKeys = ProgramDirectory.readProgramKeys(invitations.directory());
+    signerKeys = ProgramDirectory.readSignerKeys(invitations.directory());
     refreshInvitations();
   }
 
@@ -61,13 +68,13 @@ final class Registrar implements EnrolmentProtocol.Program {
 
   @Override
   public PublicKeys getProgramKeys() {
-    return programKeys.getPublicKeys();
+    return programKeys;
   }
 
   @Override
   public EnrolmentProtocol.Admission admitDevice(EnrolmentCode code, PublicKeys keys) {
     // Throws for a key of low order, for which no device could encrypt.
-    PrivateKeys.computeAgreement(programKeys.getAgreementKey(), keys.agreementKey());
+    PrivateKeys.computeAgreement(signerKeys.getAgreementKey(), keys.agreementKey());
     admissionLock.lock();
     try (ProgramDirectory program = ProgramDirectory.open(invitations.directory())) {
       Invitation invitation = getInvitation(code.getSelector());
@@ -87,23 +94,29 @@ final class Registrar implements EnrolmentProtocol.Program {
       throws IOException {
     Roster roster = program.readRoster();
     ProgramAuthority authority =
-        new ProgramAuthority(programKeys, roster).setWallClock(System::currentTimeMillis);
+        new ProgramAuthority(signerKeys, roster).setWallClock(System::currentTimeMillis);
     switch (invitations.getState(invitation, roster)) {
-      case OPEN -> invitation.signEntries(authority, keys);
+      case OPEN -> {
+        requireConfirmed(invitation);
+        authority.continueIndexesAfter(lastIndex);
+        invitation.signEntries(authority, keys);
+        if (invitation.generation() == 0) {
+          lastIndex = authority.getDevice(invitation.enrolment().deviceId()).index();
+        }
+      }
       case EXPIRED -> throw new RefusedException(Refusal.EXPIRED);
       case REVOKED -> throw new RefusedException(Refusal.REVOKED);
       case USED -> {
         Member member = roster.findMember(invitation.enrolment().deviceId());
         if (member == null
-            || !Arrays.equals(
-                roster.getLog().getKeys(member.version()).signingKey(), keys.signingKey())) {
+            || !Arrays.equals(roster.getKeys(member).signingKey(), keys.signingKey())) {
           throw new RefusedException(Refusal.USED);
         }
       }
     }
     // A repetition saves too: the first attempt may have crashed before its directory sync.
     byte[] encoded = authority.encodeRoster();
-    program.saveRoster(encoded);
+    program.saveRoster(authority, encoded);
     program.updateInvitations(other -> other.equals(invitation) ? other.markUsed() : other);
     return encoded;
   }
@@ -117,15 +130,28 @@ final class Registrar implements EnrolmentProtocol.Program {
     return invitation;
   }
 
+  private synchronized void requireConfirmed(Invitation invitation) {
+    if (unconfirmedCodes.contains(invitation.symbols())) {
+      throw new IllegalArgumentException(
+          "the code of '%s' is unconfirmed. %s"
+              .formatted(invitation.enrolment().deviceId(), Invitations.CONFIRMATION_ADVICE));
+    }
+  }
+
   private synchronized void refreshInvitations() throws IOException {
-    FileVersion version = invitations.readVersion();
-    if (!version.equals(loadedVersion)) {
+    List<FileVersion> versions = InvitationStore.readVersions(invitations.directory());
+    if (!versions.equals(loadedVersions)) {
+      InvitationStore store = new InvitationStore(invitations.directory());
+      unconfirmedCodes = store.getUnconfirmedCodes();
+      // Of codes with one selector, all but the first unused one are used or expired.
       invitationsBySelector =
-          invitations.readInvitations().stream()
+          store.getSet().listInvitations().stream()
               .collect(
                   Collectors.toMap(
-                      invitation -> invitation.toCode().getSelector(), Function.identity()));
-      loadedVersion = version;
+                      invitation -> invitation.toCode().getSelector(),
+                      Function.identity(),
+                      (first, second) -> first.used() ? second : first));
+      loadedVersions = versions;
     }
   }
 }

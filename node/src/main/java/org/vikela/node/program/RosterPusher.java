@@ -6,11 +6,13 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Roster;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.store.DataDirectory;
 
-/** Uploads each new roster to a device on this machine, and retries while that device is down. */
+/**
+ * Merges each new roster with that of a device on this machine, and retries while that device is
+ * down.
+ */
 public final class RosterPusher {
   private static final long POLL_INTERVAL_MILLIS = 1_000;
   private static final String STATUS_PATH = "/v1/status";
@@ -23,6 +25,7 @@ public final class RosterPusher {
   private final Consumer<String> eventLog;
   private @Nullable FileVersion pushedVersion;
   private String pushedEpoch = "";
+  private String pushedDigest = "";
   private @Nullable Class<?> failureType;
 
   public RosterPusher(Path programDirectory, DataDirectory device, Consumer<String> eventLog) {
@@ -85,14 +88,11 @@ public final class RosterPusher {
     String epoch = status.path("incarnation").asText() + "/" + status.path("epoch").asText();
     if (isWithdrawn(status)) {
       throw new IllegalArgumentException(WITHDRAWN_MESSAGE);
-    } else if (!version.equals(pushedVersion) || !epoch.equals(pushedEpoch)) {
-      CutSigner signer = new CutSigner(programDirectory, client, eventLog);
-      Roster roster = signer.readRoster();
-      if (status.path("roster_version").asInt() <= roster.getVersion()
-          && signer.signMissingCuts(roster)) {
-        version = FileVersion.readVersion(rosterFile);
-      }
-      JsonNode result = uploadRoster(client, rosterFile, eventLog);
+    } else if (!version.equals(pushedVersion)
+        || !epoch.equals(pushedEpoch)
+        || !status.path("roster_digest").asText().equals(pushedDigest)) {
+      JsonNode result = new RosterExchange(programDirectory, client, eventLog).mergeRosters();
+      pushedDigest = result.path("digest").asText();
       pushedVersion = version;
       pushedEpoch = epoch;
       eventLog.accept(

@@ -21,9 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
-import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
@@ -54,7 +54,7 @@ class InboxApiTest {
             "clinic", form.getBytes(UTF_8), Priority.URGENT, Micros.DAY, "text/xml", null));
     amina.deliverNote("clinic", "ትኩሳት");
     if (indexed) {
-      for (int count = 4; count < InboxFilter.DIGESTS_PER_PAGE; count++) {
+      for (int count = 4; count < TermPage.ENTRY_COUNT; count++) {
         amina.sendNote("clinic", "filler");
       }
       clinic.waitForSearchIndex();

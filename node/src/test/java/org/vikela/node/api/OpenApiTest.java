@@ -110,13 +110,18 @@ class OpenApiTest {
       if (route.method().equals("GET")
           && !route
               .path()
-              .matches("/metrics|/v1/archive|/v1/library/export|/v1/fleet/csv|.*/content")) {
+              .matches("/metrics|/v1/archive|/v1/library/export|/v1/fleet.*/csv|.*/content")) {
         JsonNode response =
             resolveReference(
                 document.path("paths").path(route.path()).requiredAt("/get/responses/200"));
         String path =
             examples.getOrDefault(
-                route.path(), route.path().replace("{key}", "new").replace("{index}", "1"));
+                route.path(),
+                route
+                    .path()
+                    .replace("{key}", "new")
+                    .replace("{key_id}", "0".repeat(16))
+                    .replace("{index}", "1"));
         assertMatches(
             path,
             clinic.client().getJson(path),

@@ -61,7 +61,9 @@ class PinApiTest {
     amina.waitForValue("/v1/rings", "/unopened_count", "1");
 
     assertThat(amina.client().getJson("/v1/rings").toString().replace('"', '\''))
-        .isEqualTo("{'unopened_count':1,'due':[{'alert_id':'%s','state':'active'}]}", alertId);
+        .isEqualTo(
+            "{'unopened_count':1,'unseen_count':0,'last_unseen_index':0,'due':[{'alert_id':'%s','state':'active'}]}",
+            alertId);
     assertStatus(200, "POST", "/v1/lock", "");
     assertStatus(200, "GET", "/v1/rings", "");
     assertStatus(204, "POST", "/v1/rings/" + alertId, "");

@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -25,7 +25,7 @@ import org.vikela.node.testing.TestProgram;
  * them, with and without the index.
  */
 class SearchPropertyTest {
-  private static final int NOTE_COUNT = InboxFilter.DIGESTS_PER_PAGE * 3 / 2;
+  private static final int NOTE_COUNT = TermPage.ENTRY_COUNT * 3 / 2;
   private static final int QUERY_COUNT = 400;
 
   /** Each row has the ways to write one name. They are model-labelled. */

@@ -25,6 +25,7 @@ final class Browser extends PageBrowser {
     otherWindowHandle = getDriver().getWindowHandle();
     firstWindowHandle = otherWindowHandle;
     getDriver().switchTo().newWindow(WindowType.TAB);
+    isolateStorage();
   }
 
   void switchTab() {

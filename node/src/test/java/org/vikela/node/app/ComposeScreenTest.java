@@ -168,6 +168,16 @@ class ComposeScreenTest {
   }
 
   @Test
+  void pickerOffersTheUsualRecipientFirst() throws Exception {
+    for (String destination : List.of("juma", "clinic", "juma")) {
+      amina.sendNote(destination, "stock");
+    }
+    browser.reloadPage();
+    browser.waitForText("#recipient-matches li", "Juma");
+    browser.waitForCount("#recipient-matches li", 2);
+  }
+
+  @Test
   void photoIsShrunkTurnedUprightAndKeptWithTheDraft(@TempDir Path directory) throws Exception {
     Path photo = Files.write(directory.resolve("photo.jpg"), Samples.createPhoto(2400, 1800));
     assertThat(Files.size(photo)).isGreaterThan(1 << 20);

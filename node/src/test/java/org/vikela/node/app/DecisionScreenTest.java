@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.http.Json;
@@ -95,6 +97,54 @@ class DecisionScreenTest {
 
     browser.waitForText("#conversation", "Weight 14 kg", "found not to be genuine");
     assertThat(clinic.client().getJson("/v1/inbox/1").has("disputed_correction")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({".accept, true", ".reject, false"})
+  void deletedCorrectionIsDecidedOnItsCard(String selector, boolean replaced) throws Exception {
+    sendCorrectedNote();
+    clinic.waitForValue("/v1/inbox/2", "/kind", "message");
+    clinic.callApi("PATCH", "/v1/inbox/1", "{\"read\": true}".getBytes(UTF_8));
+    clinic.client().deleteResource("/v1/inbox/2");
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("a[href='#inbox/1']");
+
+    browser.clickElement(".open-disputed-correction");
+    browser.waitForText("#conversation", "This note was deleted");
+    browser.clickElement(selector);
+
+    clinic.waitForValue("/v1/inbox/search", "/undecided_count", "0");
+    assertThat(clinic.client().getJson("/v1/inbox/1").has("corrected_by")).isEqualTo(replaced);
+  }
+
+  @Test
+  void retractionOfADeletedNoteIsDecidedOnItsOwnCard() throws Exception {
+    amina.client().postAction("/v1/messages/" + amina.sendNote("clinic", REFERRAL) + "/retract");
+    clinic.waitForValue("/v1/inbox/2", "/kind", "message");
+    clinic.client().deleteResource("/v1/inbox/1");
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("a[href='#inbox/2']");
+
+    browser.clickElement(".reject-retraction");
+
+    clinic.waitForValue("/v1/inbox/2", "/rejected", "true");
+  }
+
+  @Test
+  void noteThatTheRecordsSystemKeepsFailingIsListedAndSkipped() throws Exception {
+    amina.deliverNote("clinic", REFERRAL);
+    clinic.callApi(
+        "PATCH", "/v1/inbox/1", "{\"failing\": {\"reason\": \"HTTP 500\"}}".getBytes(UTF_8));
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("#filter-setAside");
+    browser.clickElement("a[href='#inbox/1']");
+    browser.waitForText("#conversation", "HTTP 500", "later notes wait");
+
+    browser.clickElement(".skip");
+
+    clinic.waitForValue("/v1/inbox/1", "/set_aside/reason", "HTTP 500");
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.node.program.ProgramDirectory;
+import org.vikela.node.testing.ReferralForm;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 
@@ -140,10 +141,27 @@ class InboxScreenTest {
                 "clinic", form.getBytes(UTF_8), Priority.ROUTINE, Micros.DAY, "text/xml", null));
     browser.openApp(clinic, "inbox");
 
-    browser.waitForText("#inbox-list", "Corrected form · referral · Neema Barasa · 14");
+    browser.waitForText("#inbox-list", "Corrected form · Neema Barasa · referral · 14");
     browser.clickElement("#inbox-list a");
     browser.waitForText("#conversation", "Neema Barasa", "These answers replace");
     browser.saveScreenshot("corrected-form");
+  }
+
+  @Test
+  void searchListsThePatientBeforeNewerNotesThatMentionHerName() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    ReferralForm.submitForm(amina, "", "Zuri Achieng", "Neema", "a", "", new byte[1]);
+    ReferralForm.submitForm(amina, "", "Baraka", "Neema Achieng", "b", "", new byte[1]);
+    amina.deliverNote("clinic", "Weekly report");
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("#inbox-list", "Weekly report");
+
+    browser.typeText("#inbox-search", "achieng");
+
+    browser.waitForCount("#inbox-list li", 3);
+    browser.waitForText("#inbox-list li:nth-child(1)", "Zuri Achieng");
+    browser.waitForText("#inbox-list li:nth-child(2)", "Baraka");
   }
 
   @Test

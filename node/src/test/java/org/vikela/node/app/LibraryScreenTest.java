@@ -178,6 +178,21 @@ class LibraryScreenTest {
   }
 
   @Test
+  void publishingUnderAnotherPublishersNameWarns() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode other = program.startPublisher("office", clinic);
+    other.publishFile("Chart.pdf", new byte[2]);
+    browser.openApp(clinic, "library");
+    browser.waitForText("#library-list", "Chart");
+
+    browser.typeText(
+        "#library-publish",
+        Files.write(program.getDirectory().resolve("Chart.pdf"), new byte[1]).toString());
+
+    browser.waitForText("#title-replacement", "office has published a title of that name");
+  }
+
+  @Test
   void publisherPublishesAssignsReplacesAndWithdraws() throws Exception {
     TestNode clinic = program.startNode("clinic");
     Path file = Files.write(program.getDirectory().resolve("Chart.pdf"), new byte[1]);

@@ -12,7 +12,6 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Enrolment;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.kernel.Micros;
@@ -164,7 +163,10 @@ public final class ClinicBenchmark {
         new EmbeddedHandset(
             getDataDirectory(deviceId).readIdentity(getKeys()), store, new MemoryCounter());
     handset.callDevice(
-        services -> services.membership().importEntries(roster.getLog(), Member.MAX_VERSION));
+        services -> {
+          services.membership().importRoster(roster.getLog());
+          return true;
+        });
     return handset;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -69,6 +70,9 @@ class ForwarderFailureTest {
     setAnswers(index -> new Answer(index == 1 ? 500 : 204));
     assertThatThrownBy(() -> forwardInbox(clinic)).hasMessageContaining("401");
     assertThat(acceptedIndexes).isEmpty();
+    JsonNode listed = clinic.client().getJson("/v1/inbox/search?set_aside=true");
+    assertThat(listed.path("entries").findValuesAsText("index")).containsExactly("1");
+    assertThat(listed.at("/entries/0/failing/reason").asText()).isEqualTo("HTTP 500");
     server.calls.clear();
 
     clinic.callApi(
@@ -76,6 +80,7 @@ class ForwarderFailureTest {
     forwardInbox(clinic);
 
     assertThat(acceptedIndexes).containsExactly(2, 3);
+    assertThat(listValues("failing")).isEmpty();
   }
 
   @ParameterizedTest

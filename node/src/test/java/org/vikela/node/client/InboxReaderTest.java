@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -261,23 +261,34 @@ class InboxReaderTest {
     assertThat(clinic.callApi("POST", "/v1/inbox/x/accept").getStatus()).isEqualTo(400);
   }
 
+  /** Only the cursor file records what was posted, so a new one posts the present state. */
   @Test
-  void readerGetsANoteOnceThatIsQuarantinedAndAcceptedAfterItWasRead() throws Exception {
-    List<Long> indexes = new ArrayList<>();
-    InboxReader reader =
-        new InboxReader(
-            clinic.client(),
-            new InboxCursor(null, 0),
-            entry -> indexes.add(entry.path("index").asLong()));
-    reader.readAvailable();
+  void newCursorFileRepeatsAPostWithTheSameKeyAndContentAndItsPresentStatus() throws Exception {
+    forwardInbox(clinic);
     program.changeRoster(authority -> authority.revoke("amina"), clinic);
-    // The device appends an accepted note again only if a client has listed it as quarantined.
-    clinic.client().getJson("/v1/inbox");
+    Files.delete(program.getDirectory().resolve("cursor"));
 
-    assertThat(clinic.client().postAction("/v1/inbox/1/accept").path("index").asInt()).isEqualTo(3);
-    reader.readAvailable();
+    forwardInbox(clinic);
 
-    assertThat(indexes).containsExactly(1L, 2L);
+    assertThat(attemptKeys).map(attemptKeys::indexOf).containsExactly(0, 1, 0, 1);
+    assertThat(receiver.calls.get(2).body())
+        .isEqualTo(receiver.calls.get(0).body().replace("enrolled", "revoked"))
+        .contains("revoked");
+  }
+
+  /**
+   * A receiver that has never got a note needs its sender's present status, and one whose answer
+   * was lost has got the earlier status. Without the cursor file the two histories are equal.
+   */
+  @Test
+  void deviceCannotTellAnUnansweredPostFromNone() throws Exception {
+    JsonNode entriesBefore = clinic.client().getJson("/v1/changes").path("entries");
+    failureStatuses.addAll(List.of(504, 401));
+
+    assertThatThrownBy(() -> forwardInbox(clinic)).hasMessageContaining("401");
+
+    assertThat(attemptKeys).hasSize(2);
+    assertThat(clinic.client().getJson("/v1/changes").path("entries")).isEqualTo(entriesBefore);
   }
 
   @Test

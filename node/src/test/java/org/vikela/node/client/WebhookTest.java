@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
@@ -195,15 +196,18 @@ class WebhookTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retractionThatIsRejectedAndThenAcceptedGetsAPostForEachDecision(boolean restored)
-      throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void retractionThatIsRejectedAndThenAcceptedGetsAPostForEachDecision(
+      boolean restored, boolean referralDeleted) throws Exception {
     TestNode clinic = program.startNode("clinic");
     TestNode amina = program.startNode("amina", clinic);
     String messageId = amina.sendNote("clinic", "Start insulin");
     amina.client().postAction("/v1/messages/" + messageId + "/retract");
     clinic.waitForValue("/v1/inbox/2", "/retracts", messageId);
     forwardInbox(clinic, "cursor");
+    if (referralDeleted) {
+      clinic.client().deleteResource("/v1/inbox/1");
+    }
     program.changeRoster(authority -> authority.revoke("amina"), clinic);
 
     Path store = program.getDataDirectory("clinic").getStoreDirectory();

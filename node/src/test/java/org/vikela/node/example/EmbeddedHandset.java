@@ -34,7 +34,10 @@ public final class EmbeddedHandset {
   private byte[] advert = new byte[0];
 
   public EmbeddedHandset(Identity identity, Store store, CommitCounter counter) {
-    Platform platform = new Platform(store, counter, new SecureRandom()::nextBytes);
+    this(identity, new Platform(store, counter, new SecureRandom()::nextBytes));
+  }
+
+  public EmbeddedHandset(Identity identity, Platform platform) {
     device = new Device(identity, DeviceSettings.DEFAULT, platform, takeReading());
   }
 

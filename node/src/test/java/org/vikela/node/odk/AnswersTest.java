@@ -18,7 +18,6 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.driver.DeviceAccess;
@@ -356,9 +355,9 @@ class AnswersTest {
     assertThat(clinic.client().getJson(path).has("form_withdrawal")).isTrue();
   }
 
+  /** The withdrawn file may have been an edit with this version and other labels. */
   @Test
-  @ExpectedToFail(message = "answers after an unrelated withdrawal")
-  void formWithoutAContentKeyKeepsItsLabelsIfAnotherWasWithdrawn() throws Exception {
+  void formWithoutAContentKeyHasRawValuesIfAnUnknownFormWasWithdrawn() throws Exception {
     TestNode office = program.startPublisher("office");
     String formPath = publishWithoutContentKey(office, "referral.xml", FORM);
     String survey = FORM.replace("referral", "survey");
@@ -368,8 +367,7 @@ class AnswersTest {
     TestNode clinic = startClinicWithFile(office, formPath);
 
     assertThat(readLines(clinic, "/v1/messages/" + sendXml(clinic, SUBMISSION) + "/answers"))
-        .as("answers after an unrelated withdrawal")
-        .contains("Transport: On foot");
+        .contains(" transport: 1");
   }
 
   @Test

@@ -24,7 +24,6 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -196,22 +195,15 @@ class DeletedSubmissionTest {
     assertThat(amina.getOutboxCount()).isOne();
   }
 
+  /** Nothing tells the same form from a changed one, which 201 would drop. */
   @Test
   void formWhoseTombstoneHasNoDigestIsNotSentAgain() throws Exception {
     deleteFormWithoutDigest();
 
     assertRefused(FORM_PART.replace("Zoë", "Anna") + END, 409, "cannot be compared");
-    submitBody(FORM_PART + END);
+    assertRefused(FORM_PART + END, 409, "already delivered");
 
     assertThat(amina.getOutboxCount()).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(message = "cannot be compared")
-  void repeatOfAFormWhoseTombstoneHasNoDigestSucceeds() throws Exception {
-    deleteFormWithoutDigest();
-
-    assertStatus(submitBody(FORM_PART + END), 201);
   }
 
   /** Delivers and deletes a form, and leaves the tombstone that release 0.4.0 wrote. */

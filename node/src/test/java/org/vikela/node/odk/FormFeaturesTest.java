@@ -9,7 +9,7 @@ import java.net.http.HttpRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.vikela.core.message.api.InboxFilter;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -86,7 +86,7 @@ class FormFeaturesTest {
     publishText("referral.xml", REFERRAL);
     TestNode clinic = program.startNode("clinic", office);
     submitForm(PATIENT_ID, "first", "");
-    for (int count = 1; count < InboxFilter.DIGESTS_PER_PAGE; count++) {
+    for (int count = 1; count < TermPage.ENTRY_COUNT; count++) {
       submitForm(
           "7", "id" + count, count == 1 ? "<instanceName>Visit of Rehema</instanceName>" : "");
     }

@@ -112,8 +112,8 @@ class EnrolmentServerTest {
 
     assertRefused(code, Refusal.USED);
     assertThat(enrollDevice("grace", code).enrolment()).isEqualTo(GRACE);
-    assertThat(readRoster().getLog().getKeys(4).signingKey())
-        .isNotEqualTo(readRoster().getLog().getKeys(5).signingKey());
+    assertThat(readRoster().getLog().readKeys(3).signingKey())
+        .isNotEqualTo(readRoster().getLog().readKeys(4).signingKey());
   }
 
   @Test

@@ -31,7 +31,8 @@ class HandsetStagingTest {
     authority.enroll(enrolment, new PrivateKeys(seed).getPublicKeys());
     new HandsetStaging(directory)
         .writeDirectories(
-            List.of(new HandsetStaging.Item("amina", "amina", seed)), authority.encodeRoster());
+            List.of(new HandsetStaging.Item("amina", "amina", seed, true)),
+            authority.encodeRoster());
     Path dataDirectory = directory.resolve("devices/amina");
     assertThat(dataDirectory).doesNotExist();
 

@@ -3,6 +3,7 @@ package org.vikela.node.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +14,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Enrolment;
-import org.vikela.core.identity.PrivateKeys;
+import org.vikela.core.identity.ProgramSettings;
+import org.vikela.core.identity.Roster;
 import org.vikela.node.testing.CapturedRelease;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.api.common.RosterJson;
+import org.vikela.runtime.store.DataDirectory;
 
 class RosterPushTest {
   @RegisterExtension final TestProgram program = new TestProgram();
@@ -60,7 +64,6 @@ class RosterPushTest {
   @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
   void firstPushAfterAnUpgradeSignsACutThatChangesNoTitle(String release) throws IOException {
     new CapturedRelease(release).extractProgram(program.getDirectory());
-    program.deleteRosterCopy();
     TestNode clinic = program.startNode("clinic");
     List<String> expectedNames = clinic.client().getJson("/v1/files").findValuesAsText("name");
     List<String> events = new ArrayList<>();
@@ -70,7 +73,9 @@ class RosterPushTest {
     exchange.exchangeEntries();
     exchange.exchangeEntries();
 
-    assertThat(events).singleElement().asString().contains("Signed a cut", "of editor's");
+    assertThat(events.get(0)).contains("Signed a cut", "of editor's");
+    // The captured node of 0.5.0 also has a second laptop's revocation.
+    assertThat(events).hasSize(release.equals("0.5.0") ? 2 : 1);
     assertThat(clinic.client().getJson("/v1/catalog/changes?publisher=editor").path("changes"))
         .isNotEmpty()
         .noneMatch(change -> change.path("suspended").asBoolean());
@@ -79,75 +84,77 @@ class RosterPushTest {
   }
 
   @Test
-  void repeatedRevocationIsNoFork() throws IOException {
+  void pushOfARestoredProgramMergesBothWaysAndReplacesTheGroupKey() throws IOException {
     TestNode clinic = program.startNode("clinic");
-    Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
-    byte[] backup = Files.readAllBytes(rosterFile);
-    program.changeRoster(authority -> authority.setWallClock(() -> 1_000).revoke("juma"), clinic);
-    program.rollBackRoster(backup);
-    program.changeRoster(authority -> authority.revoke("juma"));
-
-    program.changeRoster(authority -> authority.revoke("amina"), clinic);
-
-    assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(5);
-  }
-
-  @Test
-  void revocationOfARefusedForkAppliesAndCanBeRepeated() throws IOException {
-    TestNode clinic = program.startNode("clinic");
-    Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
-    byte[] backup = Files.readAllBytes(rosterFile);
+    byte[] backup = Files.readAllBytes(getRosterFile());
     program.changeRoster(
-        authority -> authority.editMember(new Enrolment("amina", "Amina", "Kisian", false)),
+        authority -> {
+          authority.revoke("juma");
+          // More than one page of entries.
+          for (int dayCount = 1; dayCount <= 120; dayCount++) {
+            authority.setSettings(new ProgramSettings(dayCount * 86_400L));
+          }
+        },
         clinic);
-    byte[] followed = Files.readAllBytes(rosterFile);
     program.rollBackRoster(backup);
-    program.changeRoster(authority -> authority.revoke("juma"));
+    program.changeRoster(authority -> authority.revoke("amina"));
 
-    assertThatThrownBy(() -> program.changeRoster(authority -> authority.revoke("amina"), clinic))
-        .hasMessageContaining("but the revocation of juma, because");
+    JsonNode result = pushRoster(clinic, new ArrayList<>());
 
+    Roster merged = DataDirectory.readRoster(getRosterFile());
+    assertThat(result.path("digest").asText()).isEqualTo(RosterJson.formatDigest(merged));
+    assertThat(merged.getSettings().retentionSeconds()).isEqualTo(120 * 86_400L);
+    assertThat(merged.getLog().findGroupKey().getGeneration()).isEqualTo(2);
     assertThat(clinic.client().getJson("/v1/roster").path("devices"))
         .filteredOn(entry -> entry.path("revoked").asBoolean())
         .map(entry -> entry.path("device_id").asText())
-        .containsExactly("juma");
-    program.rollBackRoster(followed);
+        .containsExactly("amina", "juma");
+  }
+
+  @Test
+  void restoredProgramEnrolsAtAnotherIndex() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    byte[] backup = Files.readAllBytes(getRosterFile());
+    enrollDevice("mercy");
+    TestNode mercy = program.startNode("mercy", clinic);
+    mercy.deliverNote("clinic", "first");
+    program.rollBackRoster(backup);
+
+    enrollDevice("grace");
+    program.startNode("grace", clinic).deliverNote("clinic", "second");
+    mercy.deliverNote("clinic", "third");
+
+    assertThat(clinic.client().getJson("/v1/inbox").findValuesAsText("sender"))
+        .containsExactly("mercy", "grace", "mercy");
+    assertThat(clinic.client().getJson("/v1/status").path("roster_conflicts")).isEmpty();
+  }
+
+  @Test
+  void pushOfAReadOnlyBackupSaysWhatItLacks() throws IOException {
+    TestNode clinic = program.startNode("clinic");
+    byte[] backup = Files.readAllBytes(getRosterFile());
     program.changeRoster(authority -> authority.revoke("juma"), clinic);
-    assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(5);
+    program.rollBackRoster(backup);
+    Files.delete(ProgramDirectory.getKeyFile(program.getDirectory()));
+    List<String> events = new ArrayList<>();
+
+    pushRoster(clinic, events);
+
+    assertThat(events).singleElement().asString().contains("lacks 1 of the device's changes");
+    assertThat(getRosterFile()).hasBinaryContent(backup);
   }
 
-  @Test
-  void forkedRevocationOfAReplacedHandsetIsNotReportedAsApplied() throws IOException {
-    TestNode clinic = program.startNode("clinic");
-    byte[] backup = Files.readAllBytes(ProgramDirectory.getRosterFile(program.getDirectory()));
-    program.changeRoster(
-        authority ->
-            authority.replace(
-                authority.getDevice("juma").enrolment(),
-                new PrivateKeys(new byte[32]).getPublicKeys()),
-        clinic);
-    program.rollBackRoster(backup);
-
-    assertThatThrownBy(() -> program.changeRoster(authority -> authority.revoke("juma"), clinic))
-        .hasMessageContaining("the current handset of juma is still enrolled")
-        .hasMessageNotContaining("the revocation of juma");
+  private JsonNode pushRoster(TestNode node, List<String> events) throws IOException {
+    return new RosterExchange(program.getDirectory(), node.client(), events::add).exchangeEntries();
   }
 
-  @Test
-  void olderRosterIsAcceptedAndForkedOneIsRefused() throws IOException {
-    TestNode clinic = program.startNode("clinic");
-    Path rosterFile = ProgramDirectory.getRosterFile(program.getDirectory());
-    byte[] backup = Files.readAllBytes(rosterFile);
-    program.changeRoster(
-        authority -> authority.editMember(new Enrolment("amina", "Amina", "Kisian", false)),
-        clinic);
-    program.rollBackRoster(backup);
-    program.changeRoster(authority -> {}, clinic);
-    program.changeRoster(authority -> authority.revoke("juma"));
+  private void enrollDevice(String deviceId) throws IOException {
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      directory.enrollDevices(List.of(new Enrolment(deviceId, deviceId, "Kisian", false)));
+    }
+  }
 
-    assertThatThrownBy(() -> program.changeRoster(authority -> authority.revoke("amina"), clinic))
-        .hasMessageContainingAll("version 4", "'juma'", "'amina'", "nothing was imported");
-
-    assertThat(clinic.client().getJson("/v1/roster").path("version").asInt()).isEqualTo(4);
+  private Path getRosterFile() {
+    return ProgramDirectory.getRosterFile(program.getDirectory());
   }
 }

@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
@@ -27,16 +29,28 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.slf4j.LoggerFactory;
+import org.vikela.core.testing.PortAllocator;
 
 /**
  * Headless Chromium with a phone's screen, shared by a JVM's tests. Each action waits for its
  * element.
  */
 public class PageBrowser implements BeforeEachCallback, AfterTestExecutionCallback {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final long DOUBLE_TAP_NANOS = Duration.ofMillis(500).toNanos();
   private static final int DOUBLE_TAP_RADIUS_PX = 30;
   private static final String SHORTEN_POLL_INTERVAL =
       "window.setInterval = ((start) => (task, delay) => start(task, delay / 5))(setInterval)";
+  private static final String CLEAR_OLDER_STORAGE =
+      """
+      for (const storage of location.protocol === 'http:' ? [localStorage, sessionStorage] : []) {
+        if (Number(storage.getItem('test-number')) < %1$d) {
+          storage.clear();
+          storage.setItem('test-number', %1$d);
+        }
+      }
+      """;
+  private static final AtomicInteger TEST_COUNT = new AtomicInteger();
   private static final int MIN_FONT_PX = 11;
   private static final int A4_PRINTABLE_WIDTH_PX = 700;
   private static final String LIST_UNREADABLE_ELEMENTS =
@@ -70,6 +84,7 @@ public class PageBrowser implements BeforeEachCallback, AfterTestExecutionCallba
   private record Click(double x, double y, long nanos) {}
 
   private ChromeDriver driver;
+  private int testNumber;
   private Click lastClick = new Click(0, 0, System.nanoTime());
 
   @Override
@@ -80,8 +95,20 @@ public class PageBrowser implements BeforeEachCallback, AfterTestExecutionCallba
             .getStore(ExtensionContext.Namespace.GLOBAL)
             .getOrComputeIfAbsent(Chromium.class, key -> launchChromium(), Chromium.class)
             .driver();
+    testNumber = TEST_COUNT.incrementAndGet();
+    isolateStorage();
     emulateMedia("screen", "none");
     setScreenSize(360, 640);
+  }
+
+  /**
+   * Makes the current tab's pages clear what earlier tests stored. A node can get an earlier node's
+   * port, and thus its origin with the language that was chosen there.
+   */
+  protected void isolateStorage() {
+    driver.executeCdpCommand(
+        "Page.addScriptToEvaluateOnNewDocument",
+        Map.of("source", CLEAR_OLDER_STORAGE.formatted(testNumber)));
   }
 
   /** Leaves the app while its node still runs, so that the page has no draft left to store. */
@@ -258,14 +285,22 @@ public class PageBrowser implements BeforeEachCallback, AfterTestExecutionCallba
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
-    return new Chromium(
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(chromedriver.get()).build(),
-            options));
+    try {
+      ChromeDriverService service =
+          new ChromeDriverService.Builder()
+              .usingDriverExecutable(chromedriver.get())
+              .usingPort(PortAllocator.allocatePort())
+              .withTimeout(TIMEOUT)
+              .build();
+      return new Chromium(new ChromeDriver(service, options));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void useElement(String selector, Consumer<WebElement> action) {
     await()
+        .atMost(TIMEOUT)
         .pollInSameThread()
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(25))

@@ -88,7 +88,7 @@ public record TestNode(LanNode node, DeviceClient client) {
             () ->
                 node.getEndpoint()
                     .device()
-                    .query(services -> services.messages().getInbox().hasDigests(0)));
+                    .query(services -> services.messages().getInbox().hasTerms(0)));
   }
 
   public List<String> readInboxTexts() throws IOException {

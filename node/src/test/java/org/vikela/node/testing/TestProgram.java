@@ -35,7 +35,6 @@ import org.vikela.node.LanNode;
 import org.vikela.node.NodeSettings;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.node.program.ProgramDirectory;
-import org.vikela.node.program.RosterCopy;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.runtime.lan.LanSettings;
 import org.vikela.runtime.store.CiphertextScanner;
@@ -118,18 +117,9 @@ public final class TestProgram implements BeforeEachCallback, AfterEachCallback 
     }
   }
 
-  /** Deletes the {@link RosterCopy}, as if the programme had moved to another machine. */
-  public void deleteRosterCopy() throws IOException {
-    Files.deleteIfExists(new RosterCopy(directory).getFile());
-  }
-
-  /**
-   * Restores {@code roster} and copies it over the {@link RosterCopy}, which discards later
-   * changes.
-   */
+  /** Restores {@code roster}, which lacks the later changes. */
   public void rollBackRoster(byte[] roster) throws IOException {
     Files.write(ProgramDirectory.getRosterFile(directory), roster);
-    Files.write(new RosterCopy(directory).getFile(), roster);
   }
 
   public void setRadioProfile(RadioProfile profile) {

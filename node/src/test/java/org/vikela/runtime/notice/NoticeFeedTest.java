@@ -165,6 +165,37 @@ class NoticeFeedTest {
     assertThat(collectNotices(clinic)).containsExactly(createUrgentNotice(2));
   }
 
+  @Test
+  void unseenNoteRingsAgainUntilSomebodySeesItAndItsOutcomeIsAnnounced() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    String messageId = deliverUrgentNote(amina);
+    assertThat(collectNotices(amina)).isEmpty();
+    List<Long> reminderMinutes = new ArrayList<>();
+    List<Notice> notices = new ArrayList<>();
+    NoticeFeed feed = new NoticeFeed(directory.resolve("clinic"), generation, notices::add);
+    for (long minute = 0; minute < 300; minute++) {
+      if (minute == 200) {
+        clinic
+            .client()
+            .postJson(
+                "/v1/inbox/1/status",
+                Json.createObject().put("state", "completed").put("follow_up_date", "2001-01-01"));
+      }
+      feed.publishNotices(clinic.node().getEndpoint().device(), false, minute * Micros.MINUTE);
+      if (notices.remove(new Notice(Notice.Kind.UNSEEN, "inbox/1", ""))) {
+        reminderMinutes.add(minute);
+      }
+    }
+
+    assertThat(reminderMinutes).containsExactly(5L, 15L, 35L, 75L, 135L, 195L);
+    amina.waitForValue("/v1/messages/" + messageId, "/status/state", "completed");
+    assertThat(collectNotices(amina))
+        .map(Notice::kind)
+        .containsExactly(Notice.Kind.OUTCOME, Notice.Kind.FOLLOW_UP);
+    assertThat(collectNotices(amina)).isEmpty();
+  }
+
   /** Uses a new feed, as a restarted process does. */
   private List<Notice> collectNotices(TestNode node) {
     List<Notice> notices = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -60,7 +61,7 @@ class ErasureTest {
         writeRandomRows(store, 20);
         store.checkpointLog();
         writeRandomRows(store, 5);
-        assertThat(findRemnants()).containsKeys(CommitLog.FILE_NAME, Database.JOURNAL_FILE_NAME);
+        assertThat(findRemnants()).containsKeys(CommitLog.FILE_NAME, Database.FILE_NAME);
 
         commitBatch(store, createErasure(random.nextInt(500), 1 + random.nextInt(100)));
 
@@ -108,16 +109,18 @@ class ErasureTest {
     }
   }
 
-  /** SQLite does not journal a free page, so a rollback leaves in it what the transaction wrote. */
+  /** A transaction that a crash interrupts leaves in free sectors what it wrote. */
   @Test
-  void freePagesAndDamagedFilesAreErased() throws IOException {
+  void freeSectorsAndDamagedFilesAreErased() throws IOException {
     try (SqliteStore store = disk.openStore(directory)) {
       commitBatch(store, createErasure(0, 150));
     }
     try (FilePort.Handle file =
         new SystemFiles().openFile(directory.resolve(Database.FILE_NAME), true)) {
-      long trunkOffset = readPageOffset(file, 32);
-      file.writeBytes(readPageOffset(file, trunkOffset + 16), createValue(Database.PAGE_BYTES));
+      BitSet used = new BitSet();
+      IntStream.of(DatabaseLayout.read(directory).listUsedSectors()).forEach(used::set);
+      assertThat(used.nextClearBit(0)).isLessThan(used.length());
+      file.writeBytes(SectorMap.toBytes(used.nextClearBit(0)), createValue(FilePort.SECTOR_BYTES));
     }
     Files.write(directory.resolve("commit.log.damaged"), createValue(100));
     assertThat(findRemnants()).containsOnlyKeys(Database.FILE_NAME, "commit.log.damaged");
@@ -151,7 +154,9 @@ class ErasureTest {
   @Test
   void damageThatAnErasureFindsIsReportedByTheNextRead() throws IOException {
     try (SqliteStore store = disk.openStore(directory)) {
-      disk.setUnreadable(directory.resolve(Database.FILE_NAME), 2);
+      // The start has read every leaf, and has cached the last ones.
+      NodePointer firstLeaf = DatabaseLayout.read(directory).leaves().get(0);
+      disk.setUnreadable(directory.resolve(Database.FILE_NAME), firstLeaf.sector());
       commitBatch(store, createErasure(0, 50));
 
       assertThatThrownBy(() -> StoreModel.listDamage(store))
@@ -267,10 +272,5 @@ class ErasureTest {
       }
     }
     return remnants;
-  }
-
-  private static long readPageOffset(FilePort.Handle file, long offset) throws IOException {
-    return (ByteBuffer.wrap(file.readBytes(offset, Integer.BYTES)).getInt() - 1L)
-        * Database.PAGE_BYTES;
   }
 }

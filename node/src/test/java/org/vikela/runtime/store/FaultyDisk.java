@@ -53,6 +53,7 @@ final class FaultyDisk implements FilePort {
   private final List<Closeable> openResources = new ArrayList<>();
   private long usableBytes = 1L << 40;
   private int operationsUntilCut = -1;
+  private long transferredBytes;
 
   FaultyDisk(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
@@ -88,6 +89,11 @@ final class FaultyDisk implements FilePort {
       throw new UncheckedIOException(e);
     }
     return interrupted;
+  }
+
+  /** Returns the bytes that have been read or written. */
+  long getTransferredBytes() {
+    return transferredBytes;
   }
 
   void setUsableBytes(long byteCount) {
@@ -235,6 +241,7 @@ final class FaultyDisk implements FilePort {
       if (sector != null && offset < sector + SECTOR_BYTES && offset + length > sector) {
         throw new IOException("Input/output error");
       }
+      transferredBytes += length;
       return file.readBytes(offset, length);
     }
 
@@ -247,6 +254,7 @@ final class FaultyDisk implements FilePort {
         throw new IOException("No space left on device");
       }
       usableBytes -= growthBytes;
+      transferredBytes += growthBytes;
       unreadableSectors.computeIfPresent(
           path,
           (key, sector) ->
@@ -261,6 +269,7 @@ final class FaultyDisk implements FilePort {
     @Override
     public void truncate(long length) throws IOException {
       countOperation();
+      usableBytes += Math.max(0, file.getLength() - length);
       file.truncate(length);
     }
 

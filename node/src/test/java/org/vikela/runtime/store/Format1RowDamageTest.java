@@ -107,7 +107,7 @@ class Format1RowDamageTest {
         new Format1Store(JdbcConnection.PORTS, directory, parent.resolve("salvage.db"))) {
       store.scanRows(
           0,
-          KeyTable.END_TABLE_ID,
+          KeyEncoding.END_TABLE_ID,
           (key, fileId, value) -> {
             lastKeys.put(key.tableId(), key);
             rows.add(new Object[] {(long) key.tableId(), key.bytes(), fileId, value});

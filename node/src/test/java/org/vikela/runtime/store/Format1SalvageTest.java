@@ -48,7 +48,7 @@ class Format1SalvageTest {
 
         assertThat(ROW_COUNT - rowCount)
             .as("%s at %d", kind, offset)
-            .isLessThanOrEqualTo(Database.PAGE_BYTES / MIN_VALUE_BYTES);
+            .isLessThanOrEqualTo(Format2Database.PAGE_BYTES / MIN_VALUE_BYTES);
         lossCount += rowCount < ROW_COUNT ? 1 : 0;
       }
     }
@@ -62,7 +62,7 @@ class Format1SalvageTest {
       assertThat(
               countRowsAfterFault(
                   FlashFault.Kind.ZEROED_SECTOR,
-                  (long) pageIndex * Database.PAGE_BYTES,
+                  (long) pageIndex * Format2Database.PAGE_BYTES,
                   new Random(1)))
           .as("page %d", pageIndex)
           .isEqualTo(ROW_COUNT + 3);

@@ -24,11 +24,9 @@ import org.vikela.core.platform.Store;
 import org.vikela.core.platform.StoreReader;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.FieldWriter;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.TestNode;
-import org.vikela.runtime.store.port.SqlConnection;
+import org.vikela.runtime.store.port.FilePort;
 
 class SqliteStoreTest {
   private static final Table TABLE = new Table(100, "test");
@@ -242,12 +240,11 @@ class SqliteStoreTest {
   @Test
   void refusesANewerFormat() throws IOException {
     SqliteStore.open(JdbcConnection.PORTS, directory).close();
-    try (SqlConnection connection =
-        JdbcConnection.PORTS.sql().openConnection(directory.resolve(Database.FILE_NAME))) {
-      ByteWriter header = new ByteWriter();
-      new FieldWriter(header).writeVarint(1, 4);
-      connection.executeStatement("UPDATE header SET value = ?", Checksums.appendChecksum(header));
+    try (FilePort.Handle file =
+        new SystemFiles().openFile(directory.resolve(Database.FILE_NAME), true)) {
+      DatabaseHeader.create(4, 0).writeCopies(file);
     }
+
     assertThatThrownBy(() -> SqliteStore.open(JdbcConnection.PORTS, directory))
         .hasMessageContaining("format version 4");
   }

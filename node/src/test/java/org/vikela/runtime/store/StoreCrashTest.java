@@ -2,12 +2,19 @@ package org.vikela.runtime.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +24,7 @@ import org.vikela.core.platform.WriteBatch;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.node.testing.ProcessFreezer;
 import org.vikela.node.testing.TestNode;
+import org.vikela.runtime.store.port.FilePort;
 import org.vikela.runtime.store.port.StorePorts;
 
 /** Freezes and kills a process that commits without pause, so often during a checkpoint. */
@@ -86,17 +94,64 @@ class StoreCrashTest {
   void chunkThatIsDeletedDuringAnInspectionIsNoDamage() throws Exception {
     try (SqliteStore running = SqliteStore.open(JdbcConnection.PORTS, directory)) {
       commitValue(running, new byte[SqliteStore.MIN_FILE_VALUE_BYTES]);
+      FilePort files = JdbcConnection.PORTS.files();
+      InvocationHandler deleter =
+          (proxy, method, arguments) -> {
+            if (method.getName().equals("openFile")
+                && ((Path) arguments[0]).endsWith(Database.FILE_NAME)) {
+              commitValue(running, null);
+            }
+            try {
+              return method.invoke(files, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          };
+      Class<?>[] types = {FilePort.class};
       StorePorts deletingPorts =
           new StorePorts(
-              file -> {
-                commitValue(running, null);
-                return JdbcConnection.PORTS.sql().openConnection(file);
-              },
-              JdbcConnection.PORTS.files());
+              JdbcConnection.PORTS.sql(),
+              (FilePort) Proxy.newProxyInstance(getClass().getClassLoader(), types, deleter));
 
       try (ReadOnlyStore copy = ReadOnlyStore.open(deletingPorts, directory)) {
         assertThat(StoreModel.listDamage(copy.getReader())).isEmpty();
       }
+    }
+  }
+
+  /** FAT's timestamps have a resolution of 2 s, and those of ext4 one of up to 10 ms. */
+  @Test
+  void copyDetectsACheckpointThatLeavesTheModificationTimeUnchanged() throws Exception {
+    Path source = directory.resolve("store");
+    Path target = Files.createDirectory(directory.resolve("copy"));
+    try (SqliteStore running = SqliteStore.open(JdbcConnection.PORTS, source)) {
+      commitValue(running, new byte[] {7});
+      Path database = source.resolve(Database.FILE_NAME);
+      FileTime modifiedTime = FileTime.fromMillis(2_000);
+      Files.setLastModifiedTime(database, modifiedTime);
+      AtomicBoolean isCheckpointDue = new AtomicBoolean(true);
+      InvocationHandler checkpointer =
+          (proxy, method, arguments) -> {
+            if (Arrays.equals(arguments, new Object[] {CommitLog.FILE_NAME})
+                && isCheckpointDue.getAndSet(false)) {
+              running.checkpointLog();
+              running.commit(
+                  new WriteBatch(
+                      List.of(new WriteBatch.Write(TABLE, encodeKey(2), new byte[20_000])),
+                      List.of()));
+              Files.setLastModifiedTime(database, modifiedTime);
+            }
+            return method.invoke(source, arguments);
+          };
+      Class<?>[] types = {Path.class};
+
+      LiveStoreCopier.copyRows(
+          (Path) Proxy.newProxyInstance(getClass().getClassLoader(), types, checkpointer), target);
+
+      assertThat(isCheckpointDue).isFalse();
+    }
+    try (SqliteStore copy = SqliteStore.open(JdbcConnection.PORTS, target)) {
+      assertThat(copy.get(TABLE, encodeKey(1))).containsExactly(7);
     }
   }
 

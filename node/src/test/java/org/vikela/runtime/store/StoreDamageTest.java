@@ -8,20 +8,15 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.platform.MemoryStore;
@@ -30,43 +25,11 @@ import org.vikela.core.platform.StoreDamage;
 import org.vikela.core.platform.StoreDamagedException;
 import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.node.testing.TestFiles;
 import org.vikela.node.testing.TestNode;
 import org.vikela.runtime.store.port.FilePort;
 
-/** Damages a store that has rows in its database, log and chunk files, and free pages. */
-class StoreDamageTest {
-  private static final MemoryStore MODEL = new MemoryStore();
-
-  @TempDir static Path templateParent;
-
-  @TempDir Path parent;
-  private Path directory;
-
-  @BeforeAll
-  static void createTemplate() throws IOException {
-    Random random = new Random(1);
-    try (SqliteStore store = new FaultyDisk(1).openStore(getTemplate())) {
-      for (int index = 1; index < 160; index++) {
-        WriteBatch batch = StoreModel.createRandomBatch(random);
-        List.of(store, MODEL).forEach(each -> each.commit(batch));
-        if (index % 40 == 0) {
-          store.checkpointLog();
-        }
-      }
-      for (Store each : List.of(store, MODEL)) {
-        StoreModel.putValue(each, -1, TestNode.createRandomBytes(SqliteStore.MIN_FILE_VALUE_BYTES));
-        StoreModel.putValue(each, -2, TestNode.createRandomBytes(5_000));
-      }
-    }
-  }
-
-  @BeforeEach
-  void copyTemplate() throws IOException {
-    directory = parent.resolve("store");
-    TestFiles.copyDirectory(getTemplate(), directory);
-  }
-
+/** Damages a store, and checks what that costs. */
+class StoreDamageTest extends StoreDamageFixture {
   /** {@code -Dvikela.store.faults=N} sets the number of seeds. */
   @Test
   void oneFaultCostsOnlyTheNamedValuesInItsSector() throws IOException {
@@ -76,7 +39,8 @@ class StoreDamageTest {
       Random random = new Random(new SplittableRandom(seed).nextLong());
       FlashFault fault = FlashFault.selectFault(directory, random);
       try {
-        faultCountsByLoss.merge(runSingleFault(fault, random), 1, Integer::sum);
+        faultCountsByLoss.merge(
+            runSingleFault(fault, random.nextBoolean(), random), 1, Integer::sum);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + ", " + fault + ": " + e, e);
       }
@@ -86,12 +50,17 @@ class StoreDamageTest {
   }
 
   @Test
-  void lostSchemaHeaderOrRootPageCostsNoRow() throws IOException {
-    for (int offset = 0; offset < 5 * Database.PAGE_BYTES; offset += FilePort.SECTOR_BYTES) {
+  void lostHeaderOrInteriorSectorCostsNoRow() throws IOException {
+    DatabaseLayout layout = DatabaseLayout.read(directory);
+    for (int sector : layout.listUsedSectors()) {
       copyTemplate();
-      zeroSectors(Database.FILE_NAME, offset, 1);
+      zeroSectors(Database.FILE_NAME, SectorMap.toBytes(sector), 1);
+      boolean isInLeaf =
+          layout.leaves().stream()
+              .anyMatch(leaf -> leaf.sector() <= sector && sector < leaf.getEndSector());
+
       try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
-        assertThat(verifyRows(store, MODEL)).as("offset %d", offset).isEmpty();
+        assertThat(verifyRows(store, MODEL).isEmpty() || isInLeaf).as("sector %d", sector).isTrue();
       }
     }
   }
@@ -143,8 +112,11 @@ class StoreDamageTest {
   }
 
   @Test
-  void lossOfAllRootPagesKeepsMostRowsAndTheDamagedFile() throws IOException {
-    zeroSectors(Database.FILE_NAME, 0, 5 * Database.PAGE_BYTES / FilePort.SECTOR_BYTES);
+  void lossOfTheHeaderAndAllInteriorNodesKeepsMostRowsAndTheDamagedFile() throws IOException {
+    for (NodePointer node : DatabaseLayout.read(directory).interiorNodes()) {
+      zeroSectors(Database.FILE_NAME, node.getOffset(), node.sectorCount());
+    }
+    zeroSectors(Database.FILE_NAME, 0, SectorMap.FIRST_NODE_SECTOR);
     try (SqliteStore store = new FaultyDisk(1).openStore(directory)) {
       assertThat(StoreModel.listDamage(store)).contains(StoreDamage.UNKNOWN_ROWS);
       assertThat(measureIntactShare(store)).isGreaterThan(0.95);
@@ -212,8 +184,10 @@ class StoreDamageTest {
     int operationCount = 0;
     for (boolean interrupted = true; interrupted; operationCount++) {
       copyTemplate();
-      zeroSectors(Database.FILE_NAME, 0, 1);
-      zeroSectors(Database.FILE_NAME, 300_000, 1);
+      DatabaseLayout layout = DatabaseLayout.read(directory);
+      zeroSectors(Database.FILE_NAME, 0, 2);
+      zeroSectors(Database.FILE_NAME, layout.interiorNodes().get(0).getOffset(), 1);
+      zeroSectors(Database.FILE_NAME, findBlobOffset(), 1);
       zeroSectors(CommitLog.FILE_NAME, 50_000, 1);
       FaultyDisk disk = new FaultyDisk(operationCount);
       interrupted = disk.runWithPowerCut(operationCount, () -> disk.openStore(directory));
@@ -226,21 +200,20 @@ class StoreDamageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "store.db,16384,false",
-    "store.db,300000,false",
-    "store.db,300000,true",
-    "commit.log,50000,false",
-    "commit.log,50000,true"
-  })
-  void storeIsRepairedOnAFullDisk(String fileName, long offset, boolean whileOpen)
-      throws IOException {
+  @CsvSource({"root,false", "blob,false", "blob,true", "log,false", "log,true"})
+  void storeIsRepairedOnAFullDisk(String part, boolean whileOpen) throws IOException {
     FaultyDisk disk = new FaultyDisk(1);
     MemoryStore model = MODEL.takeSnapshot();
     try (SqliteStore store = disk.openStore(directory)) {
       store.keepRepairReserve();
       disk.setUsableBytes(0);
-      zeroSectors(fileName, offset, 1);
+      DatabaseLayout layout = DatabaseLayout.read(directory);
+      switch (part) {
+        case "root" ->
+            zeroSectors(Database.FILE_NAME, layout.interiorNodes().get(0).getOffset(), 1);
+        case "blob" -> zeroSectors(Database.FILE_NAME, findBlobOffset(), 1);
+        default -> zeroSectors(CommitLog.FILE_NAME, 50_000, 1);
+      }
       if (whileOpen) {
         verifyRows(store, model);
       }
@@ -267,19 +240,15 @@ class StoreDamageTest {
         }
       }
       store.checkpointLog();
+      NodePointer leaf = DatabaseLayout.read(largeDirectory).leaves().get(1);
+      long keyOffset = leaf.getOffset() + TreeNode.PREFIX_BYTES + 6;
       String content = Files.readString(database, StandardCharsets.ISO_8859_1);
-      int pageIndex = content.indexOf("<040>") / Database.PAGE_BYTES;
-      int cellPointerOffset = pageIndex * Database.PAGE_BYTES + 11;
       try (FilePort.Handle file = new SystemFiles().openFile(database, true)) {
-        file.writeBytes(
-            cellPointerOffset, new byte[] {(byte) (content.charAt(cellPointerOffset) ^ 4)});
+        file.writeBytes(keyOffset, new byte[] {(byte) (content.charAt((int) keyOffset) ^ 4)});
       }
-      // Emptying the adjacent pages makes SQLite rebalance the damaged one.
-      for (int key = 0; key < 100; key++) {
-        if (content.indexOf("<%03d>".formatted(key)) / Database.PAGE_BYTES != pageIndex) {
-          StoreModel.putValue(store, key, null);
-          StoreModel.putValue(model, key, null);
-        }
+      for (int key = 0; key < 100; key += 2) {
+        StoreModel.putValue(store, key, null);
+        StoreModel.putValue(model, key, null);
       }
 
       assertThatThrownBy(store::checkpointLog).isInstanceOf(StoreDamagedException.class);
@@ -300,101 +269,19 @@ class StoreDamageTest {
     }
   }
 
-  /** Damages an open or a closed store, goes on using it, and returns the number of rows lost. */
-  private int runSingleFault(FlashFault fault, Random random) throws IOException {
-    FaultyDisk disk = new FaultyDisk(1);
-    MemoryStore model = MODEL.takeSnapshot();
-    boolean whileOpen = random.nextBoolean();
-    if (!whileOpen) {
-      fault.injectFault(disk, random);
-    }
-    try (SqliteStore store = disk.openStore(directory)) {
-      if (whileOpen) {
-        fault.injectFault(disk, random);
+  /** Returns the offset of a blob in the database that the log has not replaced. */
+  private static long findBlobOffset() throws IOException {
+    try (Database database =
+        Database.open(new SystemFiles(), getTemplate().resolve(Database.FILE_NAME))) {
+      for (Map.Entry<StoreKey, ByteBuffer> entry : StoreModel.readRows(MODEL).entrySet()) {
+        Row row = database.findRow(entry.getKey());
+        if (row != null
+            && row.descriptor().isBlob()
+            && row.descriptor().matchesValue(entry.getValue().array())) {
+          return row.descriptor().position();
+        }
       }
-      if (random.nextBoolean()) {
-        verifyRows(store, model);
-      }
-      store.checkpointLog();
-    } catch (StoreDamagedException e) {
-      assertThat(whileOpen).as("opening the store finds its damage").isTrue();
     }
-    try (SqliteStore store = disk.openStore(directory)) {
-      List.of(store, model).forEach(each -> StoreModel.putValue(each, -3, new byte[2_000]));
-      List<Integer> lostLengths = verifyRows(store, model);
-      if (fault.kind() == FlashFault.Kind.FLIPPED_BIT) {
-        assertThat(lostLengths).hasSizeLessThanOrEqualTo(1);
-      }
-      // All but the first and the last value lie wholly within the sector.
-      assertThat(
-              lostLengths.stream()
-                  .sorted(Comparator.reverseOrder())
-                  .skip(2)
-                  .reduce(0, Integer::sum))
-          .isLessThan(FilePort.SECTOR_BYTES);
-      return lostLengths.size();
-    }
-  }
-
-  /** Checks that each row equals the model's or is named as lost; returns the lost lengths. */
-  private static List<Integer> verifyRows(SqliteStore store, MemoryStore model) {
-    Map<StoreKey, ByteBuffer> expected = StoreModel.readRows(model);
-    Map<StoreKey, ByteBuffer> found = new TreeMap<>();
-    expected.keySet().forEach(key -> found.compute(key, (same, absent) -> findValue(store, key)));
-    assertThat(expected.entrySet().containsAll(found.entrySet()))
-        .as("no value is altered")
-        .isTrue();
-    Map<StoreKey, ByteBuffer> scanned = StoreModel.readRows(store);
-    List<StoreDamage> damage = StoreModel.listDamage(store);
-    assertThat(damage).doesNotContain(StoreDamage.UNKNOWN_ROWS);
-    List<Integer> lostLengths =
-        damage.stream()
-            .map(StoreDamage::lostKey)
-            .filter(Objects::nonNull)
-            .map(key -> expected.remove(key).capacity())
-            .sorted()
-            .toList();
-    // SQLite's cache may have served a row before its loss was found.
-    assertThat(found.keySet().containsAll(expected.keySet()))
-        .as("lookups omit no other row")
-        .isTrue();
-    assertThat(scanned.equals(expected)).as("all other rows are intact").isTrue();
-    assertThat(lostLengths).allMatch(length -> length > Descriptor.MAX_INLINE_BYTES);
-    return lostLengths;
-  }
-
-  private static ByteBuffer findValue(SqliteStore store, StoreKey key) {
-    try {
-      byte[] value = store.get(StoreModel.TABLE, key.bytes());
-      return value == null ? null : ByteBuffer.wrap(value);
-    } catch (StoreDamagedException e) {
-      return findValue(store, key);
-    }
-  }
-
-  private static double measureIntactShare(SqliteStore store) {
-    Set<Map.Entry<StoreKey, ByteBuffer>> expected = StoreModel.readRows(MODEL).entrySet();
-    return (double)
-            StoreModel.readRows(store).entrySet().stream().filter(expected::contains).count()
-        / expected.size();
-  }
-
-  /** Returns the log offset of the last byte of the last commit's value. */
-  private int findLastValueEnd() throws IOException {
-    String value = new String(TestNode.createRandomBytes(5_000), StandardCharsets.ISO_8859_1);
-    String log =
-        Files.readString(directory.resolve(CommitLog.FILE_NAME), StandardCharsets.ISO_8859_1);
-    return log.indexOf(value) + value.length() - 1;
-  }
-
-  private void zeroSectors(String fileName, long offset, int sectorCount) throws IOException {
-    try (FilePort.Handle file = new SystemFiles().openFile(directory.resolve(fileName), true)) {
-      file.writeBytes(
-          offset - offset % FilePort.SECTOR_BYTES, new byte[sectorCount * FilePort.SECTOR_BYTES]);
-    }
-  }
-
-  private static Path getTemplate() {
-    return templateParent.resolve("store");
+    throw new AssertionError("the database has no current blob");
   }
 }

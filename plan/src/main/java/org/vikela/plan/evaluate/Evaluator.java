@@ -71,7 +71,7 @@ public final class Evaluator {
         waitsBySite.stream().map(waits -> Waits.of(waits.intStream())).toList());
   }
 
-  /** Returns the table for adding a relay or an uplink to {@code network}. */
+  /** Returns the table for adding a relay or a link to {@code network}. */
   public GainTable buildEquipmentTable(Network network) {
     return buildTable(network, GainTable.Visitor.EQUIPMENT);
   }
@@ -90,7 +90,7 @@ public final class Evaluator {
 
   private Week sampleWeek(Sampler sampler, int index) {
     Movements movements = MovementSampler.sampleMovements(programme, sampler, DAY_COUNT, index);
-    ReferralSampler referrals = new ReferralSampler(programme, sampler);
+    ReferralSampler referrals = new ReferralSampler(programme, movements, sampler);
     return new Week(
         movements,
         IntStream.range(0, Weekdays.COUNT)

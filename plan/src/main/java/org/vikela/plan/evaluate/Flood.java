@@ -1,6 +1,7 @@
 package org.vikela.plan.evaluate;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.vikela.plan.mobility.Referral;
@@ -18,6 +19,14 @@ final class Flood {
   private final int[] hubs;
   private final long[] deviceBits;
   private final long[] hubBits;
+
+  /** The indexes of the referrals whose senders go to their centre, in order of that slot. */
+  private final int[] visitors;
+
+  /** The range of {@link #visitors} that were at their centres in the last forward slot. */
+  private int firstVisitor;
+
+  private int endVisitor;
   private int[] present = {};
   private int startedCount;
 
@@ -28,6 +37,13 @@ final class Flood {
     hubs = topology.hubs();
     deviceBits = new long[topology.deviceCount()];
     hubBits = new long[hubs.length];
+    visitors =
+        IntStream.range(0, referrals.size())
+            .filter(index -> referrals.get(index).hasVisit(topology.visitShare()))
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> referrals.get(index).visitSlot()))
+            .mapToInt(Integer::intValue)
+            .toArray();
   }
 
   /** Splits {@code referrals} into the batches of one flood each. */
@@ -68,6 +84,13 @@ final class Flood {
         startedCount++) {
       deviceBits[referrals.get(startedCount).sender()] |= 1L << startedCount;
     }
+    // A visit moves only its own referral, since the sample has more referrals than a real day.
+    for (firstVisitor = endVisitor;
+        endVisitor < visitors.length && referrals.get(visitors[endVisitor]).visitSlot() <= slot;
+        endVisitor++) {
+      int village = referrals.get(visitors[endVisitor]).village();
+      hubBits[hubs[village]] |= topology.retentionMasks()[village] & (1L << visitors[endVisitor]);
+    }
     exchangeBits(slot);
   }
 
@@ -86,8 +109,19 @@ final class Flood {
   }
 
   /** Returns the bits of the devices at the centre of {@code site} in the last slot. */
-  long getCentreBits(int site) {
+  private long getCentreBits(int site) {
     return hubBits[hubs[site]];
+  }
+
+  /** Returns the bits that a new fixed device at {@code site} would have met in the last slot. */
+  long getEquipmentBits(int site) {
+    long bits = getCentreBits(site);
+    for (int index = firstVisitor; index < endVisitor; index++) {
+      if (referrals.get(visitors[index]).village() == site) {
+        bits |= 1L << visitors[index];
+      }
+    }
+    return bits;
   }
 
   /** Returns the bits of all whom a courier would have met in {@code slot}, the last one. */

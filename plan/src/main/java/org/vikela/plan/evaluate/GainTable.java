@@ -65,7 +65,7 @@ public final class GainTable {
       accumulator.startWeekday(weekday);
       for (int slot = 0; slot < WINDOW_SLOTS; slot++) {
         accumulator.visitSite(equipment.site(), slot);
-        if (equipment.isUplink()) {
+        if (equipment.isLink()) {
           accumulator.visitSite(equipment.otherSite(), slot);
           accumulator.visitSite(equipment.site(), slot);
         }
@@ -128,7 +128,7 @@ public final class GainTable {
   }
 
   private long readBits(Flood flood, int site, int slot) {
-    return visitor.isCourier() ? flood.getStopBits(site, slot) : flood.getCentreBits(site);
+    return visitor.isCourier() ? flood.getStopBits(site, slot) : flood.getEquipmentBits(site);
   }
 
   private int[] listDelays(List<Batch> batches, int day) {

@@ -40,16 +40,29 @@ public final class ProgrammeReader {
     List<Equipment> equipment = new ArrayList<>();
     sheets.forEachRow(
         Table.RELAYS,
-        row ->
-            equipment.add(
-                new Equipment(
-                    sites.resolveSite(row, "village"),
-                    sites.resolveSite(row, row.hasValue("uplink") ? "uplink" : "village"))));
+        row -> {
+          int site = sites.resolveSite(row, "village");
+          equipment.add(
+              new Equipment(
+                  site, row.hasValue("uplink") ? sites.resolveSite(row, "uplink") : site));
+          if (row.hasValue("gateway")) {
+            equipment.add(new Equipment(site, sites.resolveSite(row, "gateway"), true));
+          }
+        });
     sheets.throwErrors();
     reportUnreachableHospitals(sites.getSites(), distances, warnings);
     String name = String.valueOf(path.toAbsolutePath().normalize().getFileName());
     return new Programme(
-        name, sites.getSites(), distances, events, new Network(couriers, equipment), assumptions);
+        name,
+        sites.getSites(),
+        distances,
+        events,
+        new Network(
+            couriers,
+            equipment,
+            assumptions.getInteger(Assumption.HUB_COUNT),
+            assumptions.getValue(Assumption.RELAY_VISIT_SHARE)),
+        assumptions);
   }
 
   /** This is no error, as an uplink needs no road. */

@@ -10,7 +10,7 @@ enum Table {
   MARKETS("village,days", "start,end,every_weeks,attended_by,attendees"),
   MEETINGS("village,days", "start,end,every_weeks,attended_by,attendees"),
   COURIERS("courier,days,village,time", "leave,fixed"),
-  RELAYS("village", "uplink"),
+  RELAYS("village", "uplink,gateway"),
   ASSUMPTIONS("assumption,value", "");
 
   private final String requiredColumns;

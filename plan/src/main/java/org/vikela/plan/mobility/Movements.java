@@ -74,6 +74,11 @@ public final class Movements {
             0, assumptions.getInteger(Assumption.COURIER_DELAY_MINUTES) / Slots.MINUTES);
   }
 
+  /** Returns a stream that depends on this sample, and takes no draw from any other. */
+  Sampler createSampler(String streamName) {
+    return new Sampler(courierSeed, streamName);
+  }
+
   /** Returns for each slot who is at a centre, as consecutive pairs of site and device. */
   public int[][] listPresences(List<Courier> couriers) {
     int[][] merged = presences.clone();

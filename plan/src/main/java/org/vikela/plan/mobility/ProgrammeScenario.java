@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.vikela.plan.programme.Assumption;
 import org.vikela.plan.programme.Assumptions;
@@ -19,8 +20,11 @@ import org.vikela.plan.programme.Slots;
 import org.vikela.plan.programme.Weekdays;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Installation;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
@@ -36,6 +40,7 @@ public final class ProgrammeScenario implements ScenarioSource {
   private static final long SLOT_MICROS = Micros.PER_HOUR / Slots.PER_HOUR;
   private static final int MIN_CONTACT_S = 20;
   private static final int MAX_CONTACT_S = 270;
+  private static final long STAY_MICROS = MAX_CONTACT_S * Micros.PER_SECOND;
   private static final long NOTE_LEAD_MICROS = 15 * Micros.PER_SECOND;
   private static final int NOTE_BYTES = 3_000;
   private static final int TTL_DAYS = 3;
@@ -48,6 +53,10 @@ public final class ProgrammeScenario implements ScenarioSource {
   private final Network network;
   private final ScenarioHeader header;
   private final List<Note> notes = new ArrayList<>();
+  private final BitSet onlineSites;
+
+  /** The urgent referrals whose senders go to their centre. */
+  private final List<Referral> visits = new ArrayList<>();
 
   /** By site, the index of its fixed device, or -1. */
   private final int[] fixedDevices;
@@ -61,18 +70,31 @@ public final class ProgrammeScenario implements ScenarioSource {
     List<DeviceSpec> devices = new ArrayList<>();
     for (Site site : programme.sites()) {
       IntStream.range(0, site.workerCount())
-          .forEach(index -> addDevice(site.name(), "worker", devices));
+          .forEach(index -> addDevice(site.name(), "worker", Installation.BATTERY, devices));
     }
     network
         .couriers()
         .forEach(
-            courier -> addDevice(programme.getSiteName(courier.getHome()), "courier", devices));
+            courier ->
+                addDevice(
+                    programme.getSiteName(courier.getHome()),
+                    "courier",
+                    Installation.BATTERY,
+                    devices));
     fixedDevices = new int[programme.sites().size()];
     Arrays.fill(fixedDevices, -1);
     BitSet facilities = programme.findFacilities();
     for (int site : programme.findFixedDeviceSites(network).stream().toArray()) {
       fixedDevices[site] = devices.size();
-      addDevice(programme.getSiteName(site), facilities.get(site) ? "facility" : "relay", devices);
+      addDevice(
+          programme.getSiteName(site),
+          facilities.get(site) ? "facility" : "relay",
+          Installation.MAINS,
+          devices);
+    }
+    onlineSites = programme.findOnlineSites(network);
+    for (int count = 0; count < network.hubCount(); count++) {
+      addDevice("hub-" + devices.size(), "hub", Installation.HUB, devices);
     }
     header =
         new ScenarioHeader(
@@ -92,7 +114,7 @@ public final class ProgrammeScenario implements ScenarioSource {
     Movements movements =
         MovementSampler.sampleMovements(programme, sampler, trafficDays + TTL_DAYS, runIndex);
     ProgrammeScenario scenario = new ProgrammeScenario(programme, network, movements, warmupDays);
-    ReferralSampler referrals = new ReferralSampler(programme, sampler);
+    ReferralSampler referrals = new ReferralSampler(programme, movements, sampler);
     for (Assumption rate :
         List.of(Assumption.SIMULATED_REFERRALS_PER_DAY, Assumption.SIMULATED_ROUTINE_PER_DAY)) {
       int dailyCount = (int) Math.ceil(programme.countWorkers() * assumptions.getValue(rate));
@@ -106,6 +128,11 @@ public final class ProgrammeScenario implements ScenarioSource {
 
   public void addNotes(List<Referral> referrals, boolean urgent) {
     for (Referral referral : referrals) {
+      if (urgent
+          && referral.hasVisit(network.visitShare())
+          && referral.visitSlot() < movements.getSlotCount()) {
+        visits.add(referral);
+      }
       notes.add(
           new Note(
               notes.size(),
@@ -141,6 +168,14 @@ public final class ProgrammeScenario implements ScenarioSource {
             new Contact(startMicros, startMicros + lengthMicros, pairs[index], pairs[index + 1]));
       }
     }
+    for (Referral visit : visits) {
+      int fixedDevice = fixedDevices[visit.village()];
+      if (fixedDevice >= 0) {
+        long startMicros = visit.visitSlot() * SLOT_MICROS;
+        consumer.accept(
+            new Contact(startMicros, startMicros + STAY_MICROS, visit.sender(), fixedDevice));
+      }
+    }
     for (Equipment link : network.equipment()) {
       if (link.isUplink()) {
         consumer.accept(
@@ -154,9 +189,65 @@ public final class ProgrammeScenario implements ScenarioSource {
     }
   }
 
-  /** A fixed device attends only while it has company, so that encounters can run in parallel. */
+  /** All gateways share one channel, on which only the linked ones hear each other. */
+  @Override
+  public void forEachLink(Consumer<NarrowbandLink> consumer) {
+    Assumptions assumptions = programme.assumptions();
+    for (Equipment link : network.equipment()) {
+      if (link.narrowband()) {
+        consumer.accept(
+            new NarrowbandLink(
+                0,
+                header.durationMicros(),
+                fixedDevices[link.site()],
+                fixedDevices[link.otherSite()],
+                "gateways",
+                Math.round(assumptions.getValue(Assumption.GATEWAY_BITS_PER_S)),
+                assumptions.getValue(Assumption.GATEWAY_LOSS_SHARE)));
+      }
+    }
+  }
+
   @Override
   public void forEachAttendance(Consumer<Attendance> consumer) {
+    forEachStay((attendance, site) -> consumer.accept(attendance));
+  }
+
+  @Override
+  public void forEachCoverage(Consumer<Coverage> consumer) {
+    if (onlineSites.isEmpty()) {
+      return;
+    }
+    onlineSites.stream()
+        .filter(site -> fixedDevices[site] >= 0)
+        .forEach(
+            site ->
+                consumer.accept(
+                    new Coverage(
+                        0, header.durationMicros(), fixedDevices[site], UPLINK_BYTES_PER_S)));
+    forEachStay(
+        (stay, site) -> {
+          if (onlineSites.get(site) && stay.device() != fixedDevices[site]) {
+            consumer.accept(
+                new Coverage(
+                    stay.startMicros(), stay.endMicros(), stay.device(), UPLINK_BYTES_PER_S));
+          }
+        });
+    for (Referral visit : visits) {
+      if (onlineSites.get(visit.village())) {
+        long startMicros = visit.visitSlot() * SLOT_MICROS;
+        consumer.accept(
+            new Coverage(
+                startMicros, startMicros + STAY_MICROS, visit.sender(), UPLINK_BYTES_PER_S));
+      }
+    }
+  }
+
+  /**
+   * Streams each stay at a centre, with its site. A fixed device attends only while it has company,
+   * so that encounters can run in parallel.
+   */
+  private void forEachStay(ObjIntConsumer<Attendance> consumer) {
     record Presence(int site, int device) {}
     int[][] presences = movements.listPresences(network.couriers());
     Map<Presence, Integer> firstSlots = new LinkedHashMap<>();
@@ -171,7 +262,7 @@ public final class ProgrammeScenario implements ScenarioSource {
           }
         }
       }
-      long endMicros = (slot - 1) * SLOT_MICROS + MAX_CONTACT_S * Micros.PER_SECOND;
+      long endMicros = (slot - 1) * SLOT_MICROS + STAY_MICROS;
       firstSlots.keySet().removeAll(current.keySet());
       firstSlots.forEach(
           (ended, firstSlot) ->
@@ -180,20 +271,23 @@ public final class ProgrammeScenario implements ScenarioSource {
                       firstSlot * SLOT_MICROS,
                       endMicros,
                       ended.device(),
-                      programme.getSiteName(ended.site()))));
+                      programme.getSiteName(ended.site())),
+                  ended.site()));
       firstSlots = current;
     }
   }
 
-  private static void addDevice(String village, String role, List<DeviceSpec> devices) {
+  private static void addDevice(
+      String village, String role, Installation installation, List<DeviceSpec> devices) {
     Sampler sampler = new Sampler(devices.size(), "clock");
     devices.add(
         new DeviceSpec(
-            role + "-" + devices.size(),
-            village,
-            role,
-            sampler.nextInt(-MAX_DRIFT_PPM, MAX_DRIFT_PPM),
-            sampler.nextInt(-MAX_OFFSET_S, MAX_OFFSET_S) * Micros.PER_SECOND,
-            OptionalLong.empty()));
+                role + "-" + devices.size(),
+                village,
+                role,
+                sampler.nextInt(-MAX_DRIFT_PPM, MAX_DRIFT_PPM),
+                sampler.nextInt(-MAX_OFFSET_S, MAX_OFFSET_S) * Micros.PER_SECOND,
+                OptionalLong.empty())
+            .withInstallation(installation));
   }
 }

@@ -68,6 +68,35 @@ public enum Assumption {
       0,
       1,
       "0 if an uplink needs a clinic, a hospital or a village marked in the signal column; 1 if it works anywhere, as by satellite"),
+  GATEWAY_RANGE_KM(
+      0,
+      0,
+      200,
+      "Distance over which two radio gateways hear each other, by your own trial; with 0, none is proposed"),
+  GATEWAY_BITS_PER_S(
+      1_760,
+      250,
+      100_000,
+      "Raw rate of the gateways' one channel in the simulations, by default LoRa's at spreading factor 9"),
+  GATEWAY_LOSS_SHARE(0.1, 0, 1, "Share of their frames that is lost in the simulations"),
+  HUB_COUNT(
+      0,
+      0,
+      4,
+      "Hubs that the programme runs today; with one, all phones connect at centres with a signal"),
+  RELAY_VISIT_SHARE(
+      0,
+      0,
+      1,
+      "Share of referrals that are walked to the centre today, where it has a clinic, a relay or a hub's signal"),
+  ADVISED_VISIT_SHARE(0.5, 0, 1, "The same share if workers are asked to follow the app's advice"),
+  HUB_MONTHLY_COST(0, 0, 1e9, "Monthly cost of a hub, in any one currency; 0 if unknown"),
+  DATA_MONTHLY_COST(0, 0, 1e9, "Monthly cost of one device's mobile data; 0 if unknown"),
+  RELAY_MONTHLY_COST(
+      0, 0, 1e9, "Monthly cost of a relay, with its purchase spread over its life; 0 if unknown"),
+  GATEWAY_MONTHLY_COST(
+      0, 0, 1e9, "Monthly cost of one site's modem and mast, beyond that of a relay; 0 if unknown"),
+  COURIER_MONTHLY_COST(0, 0, 1e9, "Monthly cost of an added courier; 0 if unknown"),
   SIMULATED_REFERRALS_PER_DAY(
       0.5, 0.01, 10, "Referrals that a worker sends a day in the simulations"),
   SIMULATED_ROUTINE_PER_DAY(1, 0, 20, "Routine notes that a worker sends a day in the simulations"),

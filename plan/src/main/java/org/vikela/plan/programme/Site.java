@@ -8,7 +8,7 @@ import java.util.Optional;
  * @param referralWeight proportional to the site's share of all referrals
  * @param clinic the site of its clinic
  * @param hospital the site of its hospital, or {@code clinic} if it has none
- * @param signal whether an uplink can connect here, if the sheet says
+ * @param signal whether an uplink or a phone can connect at its centre, if the sheet says
  */
 public record Site(
     String name,

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.vikela.analysis.output.Json;
 import org.vikela.plan.evaluate.Waits;
 import org.vikela.plan.programme.Assumption;
+import org.vikela.plan.programme.Costs;
 import org.vikela.plan.programme.Courier;
 import org.vikela.plan.programme.Equipment;
 import org.vikela.plan.programme.Programme;
@@ -36,6 +37,10 @@ public record PlanJson(Plan plan, Simulations simulations) {
     putBudget(
         CourierBudget.computeForAddedCourier(programme), root.putObject("new_courier_budget"));
     plan.listVariants().forEach(variant -> putVariant(variant, root.putObject(variant.key())));
+    ObjectNode rollouts = root.putObject("rollouts");
+    plan.rollouts()
+        .forEach(
+            result -> putVariant(result.variant(), rollouts.putObject(result.variant().key())));
     putSteps(plan.additions(), root.putArray("next_additions"));
     ArrayNode rules = root.putArray("rules");
     for (Plan.RuleResult result : plan.rules()) {
@@ -52,6 +57,10 @@ public record PlanJson(Plan plan, Simulations simulations) {
     putWaits(variant.outcome().total(), node);
     Json.putNumber(node, "gain", plan.computeGain(variant));
     Json.putNumber(node, "removed_late_share", plan.computeRemovedShare(variant));
+    Json.putNumber(
+        node,
+        "added_monthly_cost",
+        new Costs(plan.programme()).computeAddedCost(variant.network()));
     ArrayNode runs = node.putArray("simulations");
     for (Simulations.Run run : simulations.listRuns(variant)) {
       runs.addObject()

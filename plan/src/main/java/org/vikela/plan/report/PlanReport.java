@@ -65,6 +65,7 @@ public final class PlanReport {
             "Without a budget",
             "If nothing can be added, make these changes instead. No courier works more hours or kilometres a week.",
             renderSteps(plan.free().steps(), 0)),
+        tables.renderRollouts(simulations),
         renderSection(
             "Map",
             map.describeSymbols(),

@@ -13,7 +13,6 @@ import static org.vikela.analysis.report.HtmlPage.renderTable;
 import j2html.tags.DomContent;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -21,6 +20,7 @@ import java.util.stream.Stream;
 import org.vikela.plan.evaluate.Waits;
 import org.vikela.plan.programme.Assumption;
 import org.vikela.plan.programme.Assumptions;
+import org.vikela.plan.programme.Costs;
 import org.vikela.plan.programme.Site;
 import org.vikela.plan.search.Change;
 import org.vikela.plan.search.CourierBudget;
@@ -104,16 +104,13 @@ record PlanTables(Plan plan, Wording wording) {
     List<List<DomContent>> rows = new ArrayList<>();
     for (Plan.Variant variant : plan.listVariants()) {
       List<Simulations.Run> runs = simulations.listRuns(variant);
-      DoubleSummaryStatistics gains = simulations.summarizeGains(plan, variant);
       rows.add(
           renderCells(
               wording.nameVariant(variant),
               Wording.formatShares(runs, Simulations.Run::onTimeShare),
               variant.steps().isEmpty()
                   ? "None"
-                  : Wording.formatPoints(gains.getMin())
-                      + " to "
-                      + Wording.formatPoints(gains.getMax()),
+                  : wording.formatSimulatedGains(variant, simulations),
               Wording.formatShares(runs, Simulations.Run::oracleShare)));
     }
     return renderSection(
@@ -122,6 +119,43 @@ record PlanTables(Plan plan, Wording wording) {
             + Wording.formatCount(simulations.listRuns(plan.present()).size(), "random week")
             + " that the search did not see. Ranges run from the worst week to the best.",
         renderTable(List.of("Plan", "In time", "Points gained", "Best possible"), rows));
+  }
+
+  DomContent renderRollouts(Simulations simulations) {
+    List<List<DomContent>> rows = new ArrayList<>();
+    rows.add(
+        renderCosts(
+            "This plan: " + wording.nameVariant(plan.best()).toLowerCase(Locale.ROOT),
+            plan.best(),
+            simulations));
+    for (Plan.RolloutResult result : plan.rollouts()) {
+      rows.add(renderCosts(result.rollout().getDescription(), result.variant(), simulations));
+    }
+    return renderSection(
+        "Signal and relays",
+        "What each row gains as the only change to today's programme. Enter the monthly costs, and the share of"
+            + " senders who would walk, as assumptions.",
+        renderTable(List.of("Change", "Points gained", "Cost a month"), rows));
+  }
+
+  private List<DomContent> renderCosts(
+      String description, Plan.Variant variant, Simulations simulations) {
+    double gain = plan.computeGain(variant);
+    double cost = new Costs(plan.programme()).computeAddedCost(variant.network());
+    return List.of(
+        text(description),
+        each(
+            text(Wording.formatPoints(gain)),
+            simulations.listRuns(variant).isEmpty()
+                ? text("")
+                : small("Simulated: " + wording.formatSimulatedGains(variant, simulations))),
+        Double.isNaN(cost)
+            ? small("Not entered")
+            : each(
+                text(Wording.formatCost(cost)),
+                cost > 0 && gain > 0
+                    ? small(Wording.formatCost(cost / (100 * gain)) + " a point")
+                    : text("")));
   }
 
   DomContent renderRules() {
@@ -176,7 +210,11 @@ record PlanTables(Plan plan, Wording wording) {
             li(
                 "A village's market, meetings, courier stop, clinic and relay are at one spot, its centre, where all devices are in range."),
             li(
-                "Devices stay switched on, roads stay open, and an uplink's outages are too short to delay a referral.")),
+                "With a hub, every phone has mobile data, but only at the centre of a village with a signal."),
+            li(
+                "Devices stay switched on, roads stay open, and an uplink's outages are too short to delay a referral."),
+            li(
+                "Radio gateways work at any distance within the range, whatever the terrain. Only the simulations count their airtime.")),
         renderTable(List.of("Assumption", "Value"), rows));
   }
 

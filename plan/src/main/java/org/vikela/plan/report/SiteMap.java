@@ -48,7 +48,7 @@ final class SiteMap {
 
   String describeSymbols() {
     return "Numbers refer to the list of villages, and squares are clinics or hospitals. Thin lines are the"
-        + " present couriers, thick lines added ones, dotted lines uplinks, and rings relays. "
+        + " present couriers, thick lines added ones, dotted lines uplinks or radio links, and rings relays. "
         + (layout.isGeographic()
             ? "North is up."
             : "The layout follows road distances, since coordinates are missing.");
@@ -73,7 +73,7 @@ final class SiteMap {
             courier ->
                 addRoutes(map, courier, courier.id() < presentCount ? "present" : "proposed"));
     for (Equipment equipment : variant.network().equipment()) {
-      if (equipment.isUplink()) {
+      if (equipment.isLink()) {
         map.with(renderLine(equipment.site(), equipment.otherSite(), "uplink"));
       } else {
         map.with(

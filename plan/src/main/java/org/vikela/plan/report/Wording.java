@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.vikela.plan.programme.Carrier;
+import org.vikela.plan.programme.Costs;
 import org.vikela.plan.programme.Courier;
 import org.vikela.plan.programme.Equipment;
 import org.vikela.plan.programme.Programme;
@@ -36,6 +37,21 @@ public record Wording(Plan plan) {
       lines.add(
           "%2d. %s: %s points"
               .formatted(index + 1, nameChange(step.change()), formatPoints(step.gain())));
+    }
+    if (!plan.rollouts().isEmpty()) {
+      lines.add("Instead, in every village:");
+    }
+    for (Plan.RolloutResult result : plan.rollouts()) {
+      Plan.Variant variant = result.variant();
+      double cost = new Costs(plan.programme()).computeAddedCost(variant.network());
+      lines.add(
+          "    %s: %s points"
+                  .formatted(
+                      result.rollout().getDescription(), formatPoints(plan.computeGain(variant)))
+              + (cost > 0 ? " for " + formatCost(cost) + " a month" : "")
+              + (simulations.listRuns(variant).isEmpty()
+                  ? ""
+                  : "; simulated: " + formatSimulatedGains(variant, simulations)));
     }
     lines.addAll(listWarnings(simulations));
     return String.join("\n", lines);
@@ -79,12 +95,12 @@ public record Wording(Plan plan) {
     Programme programme = plan.programme();
     if (change.carrier() instanceof Equipment equipment) {
       String site = programme.getSiteName(equipment.site());
-      return equipment.isUplink()
+      return equipment.isLink()
           ? "Link "
               + site
               + " and "
               + programme.getSiteName(equipment.otherSite())
-              + " by an uplink"
+              + (equipment.narrowband() ? " by radio gateways" : " by an uplink")
           : "Place a relay in " + site;
     }
     Courier courier = (Courier) change.carrier();
@@ -98,6 +114,13 @@ public record Wording(Plan plan) {
   List<String> describeChange(Change change) {
     if (change.carrier() instanceof Courier courier) {
       return courier.rounds().stream().map(this::describeRound).toList();
+    }
+    if (change.carrier() instanceof Equipment link && link.narrowband()) {
+      return List.of(
+          String.format(
+              Locale.ROOT,
+              "A device with a narrowband modem at each centre, %.1f km apart. Try the range there before buying.",
+              plan.programme().measureAirKm(link.site(), link.otherSite())));
     }
     return List.of(
         change.kind() == Change.Kind.RELAY
@@ -169,6 +192,15 @@ public record Wording(Plan plan) {
                 round.stops().subList(1, round.stops().size() - 1).stream()
                     .map(Stop::site)
                     .toList()));
+  }
+
+  String formatSimulatedGains(Plan.Variant variant, Simulations simulations) {
+    DoubleSummaryStatistics gains = simulations.summarizeGains(plan, variant);
+    return formatPoints(gains.getMin()) + " to " + formatPoints(gains.getMax());
+  }
+
+  static String formatCost(double cost) {
+    return String.format(Locale.ROOT, cost > 0 && cost < 10 ? "%.2f" : "%,.0f", cost);
   }
 
   static String formatBudget(CourierBudget budget) {

@@ -17,7 +17,9 @@ public record Change(Kind kind, Carrier carrier) {
     /** Adds a courier. */
     COURIER,
     RELAY,
-    UPLINK;
+    UPLINK,
+    /** Links two sites by narrowband radio. */
+    GATEWAY;
 
     /** Returns whether it needs no equipment, and no more hours or distance. */
     public boolean isFree() {
@@ -31,7 +33,8 @@ public record Change(Kind kind, Carrier carrier) {
   }
 
   static Change of(Equipment equipment) {
-    return new Change(equipment.isUplink() ? Kind.UPLINK : Kind.RELAY, equipment);
+    Kind linkKind = equipment.narrowband() ? Kind.GATEWAY : Kind.UPLINK;
+    return new Change(equipment.isLink() ? linkKind : Kind.RELAY, equipment);
   }
 
   static Network applyChanges(Network present, List<Change> changes) {

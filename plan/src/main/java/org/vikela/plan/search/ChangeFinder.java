@@ -25,9 +25,11 @@ record ChangeFinder(Programme programme, Evaluator evaluator, SearchOptions opti
   /** A shift is easier to adopt, so it is preferred if it has this share of a reroute's gain. */
   private static final double SHIFT_PREFERENCE = 0.9;
 
-  /** Returns the best relay and the best uplink, of the allowed kinds. */
+  /** Returns the best relay, uplink and gateway, of the allowed kinds. */
   List<Proposal> proposeEquipment(Network network) {
     BitSet deviceSites = programme.findFixedDeviceSites(network);
+    BitSet anchorSites = network.findGatewaySites();
+    anchorSites.or(programme.findFacilities());
     List<Change> candidates = new ArrayList<>();
     for (int site = 0; site < programme.sites().size(); site++) {
       for (int other = site; other < programme.sites().size(); other++) {
@@ -36,6 +38,13 @@ record ChangeFinder(Programme programme, Evaluator evaluator, SearchOptions opti
         if (equipment.isUplink() == (deviceSites.get(site) || deviceSites.get(other))
             && programme.isFeasible(equipment)) {
           candidates.add(Change.of(equipment));
+        }
+        // A radio link carries only notes whose destination it leads to.
+        Equipment radio = new Equipment(site, other, true);
+        if (radio.isLink()
+            && (anchorSites.get(site) || anchorSites.get(other))
+            && programme.isFeasible(radio)) {
+          candidates.add(Change.of(radio));
         }
       }
     }
@@ -48,7 +57,7 @@ record ChangeFinder(Programme programme, Evaluator evaluator, SearchOptions opti
         candidates.parallelStream()
             .map(change -> new Proposal(change, table.computeGain((Equipment) change.carrier())))
             .toList();
-    return Stream.of(Change.Kind.RELAY, Change.Kind.UPLINK)
+    return Stream.of(Change.Kind.RELAY, Change.Kind.UPLINK, Change.Kind.GATEWAY)
         .flatMap(
             kind ->
                 proposals.stream()

@@ -1,6 +1,7 @@
 package org.vikela.plan.search;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.vikela.plan.evaluate.Evaluator;
 import org.vikela.plan.programme.Network;
 import org.vikela.plan.programme.Programme;
@@ -12,7 +13,9 @@ import org.vikela.plan.programme.Programme;
  * @param free the free changes alone
  * @param best the best changes of any kind, up to the requested number
  * @param full the changes of {@code best}, then free changes of the other couriers
- * @param additions the best courier, relay and uplink, each as the only addition to {@code full}
+ * @param additions the best courier, relay, uplink and gateway, each as the only addition to {@code
+ *     full}
+ * @param rollouts those that differ from today and from each earlier one, the most extensive last
  */
 public record Plan(
     Programme programme,
@@ -22,7 +25,8 @@ public record Plan(
     Variant best,
     Variant full,
     List<Step> additions,
-    List<RuleResult> rules) {
+    List<RuleResult> rules,
+    List<RolloutResult> rollouts) {
   /** A network, and the ranked changes that lead to it. */
   public record Variant(String key, List<Step> steps, Network network, Evaluator.Outcome outcome) {
     public double getOnTimeShare() {
@@ -35,6 +39,17 @@ public record Plan(
 
   /** The changes that a rule chooses, and their gain. */
   public record RuleResult(Rule rule, List<Change> changes, double gain) {}
+
+  /** A rollout as the only change to the present network. */
+  public record RolloutResult(Rollout rollout, Variant variant) {}
+
+  /** Returns the variants and the most extensive rollout. */
+  public List<Variant> listSimulatedVariants() {
+    return Stream.concat(
+            listVariants().stream(),
+            rollouts.stream().skip(Math.max(0, rollouts.size() - 1)).map(RolloutResult::variant))
+        .toList();
+  }
 
   public List<Variant> listVariants() {
     return List.of(present, free, best, full);

@@ -99,7 +99,10 @@ final class PlanSearch {
     return best;
   }
 
-  /** Returns the best courier, relay and uplink that could each be added after {@code base}. */
+  /**
+   * Returns the best courier, relay, uplink and gateway that could each be added after {@code
+   * base}.
+   */
   List<Change> findAdditions(List<Change> base) {
     return listProposals(applyChanges(base), List.of(), List.of()).stream()
         .map(Proposal::change)

@@ -3,7 +3,9 @@ package org.vikela.plan.search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,7 +58,8 @@ public final class Planner {
                 .parallel()
                 .map(rule -> planner.measureRule(rule, rules.applyRule(rule)))
                 .filter(result -> !result.changes().isEmpty())
-                .toList());
+                .toList(),
+            planner.measureRollouts());
     progress.accept(1);
     return plan;
   }
@@ -110,6 +113,19 @@ public final class Planner {
     }
     steps.sort(Comparator.comparingDouble(step -> -step.gain()));
     return steps;
+  }
+
+  private List<Plan.RolloutResult> measureRollouts() {
+    Set<Network> networks = new HashSet<>(Set.of(programme.network()));
+    List<Plan.RolloutResult> results = new ArrayList<>();
+    for (Rollout rollout : Rollout.values()) {
+      Network network = rollout.createNetwork(programme);
+      if (networks.add(network)) {
+        results.add(
+            new Plan.RolloutResult(rollout, measureVariant(rollout.getKey(), List.of(), network)));
+      }
+    }
+    return results;
   }
 
   private Plan.RuleResult measureRule(Rule rule, List<Change> changes) {

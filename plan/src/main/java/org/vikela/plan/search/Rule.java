@@ -11,6 +11,8 @@ public enum Rule {
   VILLAGE_RELAYS("Place relays in the villages with the most late referrals"),
   VILLAGE_UPLINKS("Link the villages with a signal and the most late referrals to their clinics"),
   HOSPITAL_UPLINKS("Link the clinics with the most late referrals to their hospital"),
+  VILLAGE_GATEWAYS(
+      "Link the villages in radio range with the most late referrals to their clinics"),
   BEST_OF_RULES("For each change, evaluate all of these rules and follow the best");
 
   private final String description;

@@ -111,12 +111,16 @@ final class RulePlanner {
                   .filter(site -> !deviceSites.get(site))
                   .map(site -> Change.of(new Equipment(site, site)));
           case VILLAGE_UPLINKS ->
-              selectNewUplinks(
+              selectNewLinks(
                   network, villages.stream().map(site -> new Equipment(site, getClinic(site))));
           case HOSPITAL_UPLINKS ->
-              selectNewUplinks(
+              selectNewLinks(
                   network,
                   byClinic.stream().map(site -> new Equipment(getClinic(site), getHospital(site))));
+          case VILLAGE_GATEWAYS ->
+              selectNewLinks(
+                  network,
+                  villages.stream().map(site -> new Equipment(site, getClinic(site), true)));
           case BEST_OF_RULES ->
               EnumSet.complementOf(EnumSet.of(rule)).stream()
                   .flatMap(other -> chooseChange(other, network, late).stream())
@@ -150,13 +154,11 @@ final class RulePlanner {
         .toList();
   }
 
-  private Stream<Change> selectNewUplinks(Network network, Stream<Equipment> links) {
+  private Stream<Change> selectNewLinks(Network network, Stream<Equipment> links) {
     return links
         .filter(
             link ->
-                link.isUplink()
-                    && programme.isFeasible(link)
-                    && !network.equipment().contains(link))
+                link.isLink() && programme.isFeasible(link) && !network.equipment().contains(link))
         .map(Change::of);
   }
 

@@ -8,9 +8,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.plan.benchmark.ProgrammeGenerator;
 import org.vikela.plan.mobility.ProgrammeScenario;
 import org.vikela.plan.mobility.Referral;
@@ -41,12 +44,13 @@ class EvaluatorTest {
             .network()
             .withCarrier(new Equipment(4, 4))
             .withCarrier(new Equipment(5, 6))
+            .withCarrier(new Equipment(2, 3, true))
             .withCarrier(new Equipment(0, 5));
   }
 
   @Test
   void lateReferralsAreExactlyThoseOfTheOracle() {
-    for (Network network : List.of(programme.network(), equipped)) {
+    for (Network network : List.of(programme.network(), equipped, equipped.withHub())) {
       List<Referral> expected = new ArrayList<>();
       for (Evaluator.Week week : evaluator.getWeeks()) {
         List<Referral> referrals = week.referralsByDay().stream().flatMap(List::stream).toList();
@@ -66,25 +70,56 @@ class EvaluatorTest {
     }
   }
 
-  @Test
-  void tableGivesTheExactGainOfEveryRelayAndUplink() {
-    GainTable table = evaluator.buildEquipmentTable(equipped);
+  /** Each referral has a scenario of its own, because the evaluator's visits carry no other. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void visitsHelpExactlyTheReferralsThatTheOracleFinds(boolean hasHub) {
+    Network network = createNetwork(hasHub, 0.5);
+    Set<Referral> late = Set.copyOf(evaluator.listLateReferrals(network));
+    Set<Referral> lateWithoutVisits =
+        Set.copyOf(evaluator.listLateReferrals(createNetwork(hasHub, 0)));
+    Evaluator.Week week = evaluator.getWeeks().get(0);
+    List<Referral> sample =
+        week.referralsByDay().get(1).stream()
+            .filter(lateWithoutVisits::contains)
+            .limit(60)
+            .toList();
+
+    assertThat(sample).anyMatch(late::contains).anyMatch(referral -> !late.contains(referral));
+    for (Referral referral : sample) {
+      ProgrammeScenario source = new ProgrammeScenario(programme, network, week.movements(), 0);
+      source.addNotes(List.of(referral), true);
+      Scenario scenario = source.load();
+      long arrivalMicros = Oracle.of(scenario).computeArrivals(scenario.notes())[0];
+      assertThat(arrivalMicros > scenario.notes().get(0).timeMicros() + Micros.PER_DAY)
+          .as("%s", referral)
+          .isEqualTo(late.contains(referral));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 0.5", "true, 0.5"})
+  void tableGivesTheExactGainOfEveryRelayAndUplink(boolean hasHub, double visitShare) {
+    Network network = createNetwork(hasHub, visitShare);
+    GainTable table = evaluator.buildEquipmentTable(network);
 
     for (int site = 0; site < programme.sites().size(); site++) {
       for (int other = 0; other <= site; other++) {
         Equipment equipment = new Equipment(site, other);
         assertThat(table.computeGain(equipment))
             .as("%s", equipment)
-            .isEqualTo(measureGain(equipment));
+            .isEqualTo(measureGain(network, equipment));
       }
     }
   }
 
-  @Test
-  void tableGivesTheExactGainOfRandomCouriers() {
-    int id = equipped.findUnusedCourierId();
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0.5"})
+  void tableGivesTheExactGainOfRandomCouriers(boolean hasHub, double visitShare) {
+    Network network = createNetwork(hasHub, visitShare);
+    int id = network.findUnusedCourierId();
     GainTable.Accumulator accumulator =
-        evaluator.buildCourierTable(equipped, id, 72, 216).createAccumulator();
+        evaluator.buildCourierTable(network, id, 72, 216).createAccumulator();
     Random random = new Random(1);
 
     for (int trial = 0; trial < 30; trial++) {
@@ -109,12 +144,17 @@ class EvaluatorTest {
       }
       assertThat(gain)
           .isPositive()
-          .isEqualTo(measureGain(Courier.createAdded(id, List.of(new Round(weekdays, stops)))));
+          .isEqualTo(
+              measureGain(network, Courier.createAdded(id, List.of(new Round(weekdays, stops)))));
     }
   }
 
-  private static int measureGain(Carrier carrier) {
-    return evaluator.countLateReferrals(equipped)
-        - evaluator.countLateReferrals(equipped.withCarrier(carrier));
+  private static Network createNetwork(boolean hasHub, double visitShare) {
+    return (hasHub ? equipped.withHub() : equipped).withVisits(visitShare);
+  }
+
+  private static int measureGain(Network network, Carrier carrier) {
+    return evaluator.countLateReferrals(network)
+        - evaluator.countLateReferrals(network.withCarrier(carrier));
   }
 }

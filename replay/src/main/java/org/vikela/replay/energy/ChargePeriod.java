@@ -12,6 +12,11 @@ public record ChargePeriod(long startMicros, long endMicros, double budgetJoules
    * Returns the period that contains {@code timeMicros}. The first one is shorter, and prorated.
    */
   public static ChargePeriod findPeriod(RunSettings settings, int device, long timeMicros) {
+    if (settings.installations().hasMains(device)) {
+      RadioProfile.Budget budget = RadioProfile.Budget.UNLIMITED;
+      long startMicros = timeMicros - timeMicros % budget.periodMicros();
+      return new ChargePeriod(startMicros, startMicros + budget.periodMicros(), budget.joules());
+    }
     RadioProfile.Budget budget = settings.radio().budget();
     double firstShare = RandomStream.CHARGE_PHASE.drawUniform(settings.seed(), device, 0, 0);
     long firstChargeMicros = 1 + (long) (firstShare * budget.periodMicros());

@@ -31,6 +31,7 @@ public final class EnergyLedger {
   private long notScanningMicros;
   private LedgerState.Wake wake;
   private long controlBytes;
+  private long uplinkBytes;
   private double advertCount;
 
   public EnergyLedger(DeviceState state, RunSettings settings, Consumer<HistoryRecord> history) {
@@ -49,6 +50,7 @@ public final class EnergyLedger {
     notScanningMicros = ledger.notScanningMicros();
     wake = ledger.wake();
     controlBytes = ledger.controlBytes();
+    uplinkBytes = ledger.uplinkBytes();
   }
 
   /** Returns the time up to which the ledger is settled. */
@@ -135,6 +137,10 @@ public final class EnergyLedger {
     controlBytes += byteCount;
   }
 
+  public void addUplinkBytes(long byteCount) {
+    uplinkBytes += byteCount;
+  }
+
   /** Writes the totals and the current period's energy so far to the history. */
   public void recordTotals(long peakStateBytes) {
     recordPeriod();
@@ -148,6 +154,9 @@ public final class EnergyLedger {
             transferJoules,
             controlBytes,
             peakStateBytes));
+    if (uplinkBytes > 0) {
+      history.accept(new HistoryRecord.UplinkTotals(device, timeMicros, uplinkBytes));
+    }
   }
 
   public LedgerState exportState() {
@@ -159,7 +168,8 @@ public final class EnergyLedger {
         silentMicros,
         notScanningMicros,
         wake,
-        controlBytes);
+        controlBytes,
+        uplinkBytes);
   }
 
   private void countDowntime(long durationMicros) {

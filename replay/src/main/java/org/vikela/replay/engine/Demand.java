@@ -14,6 +14,9 @@ public sealed interface Demand {
   /** A time limit of {@code timeMicros} or more. */
   record Time(long timeMicros) implements Demand {}
 
+  /** The grant that the encounter's group has asked for. */
+  record Packets() implements Demand {}
+
   /** Nothing: every participant has been released. */
   record Finished() implements Demand {}
 }

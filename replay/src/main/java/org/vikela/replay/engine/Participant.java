@@ -75,7 +75,7 @@ final class Participant {
     busyUntilMicros = process.busyUntilMicros();
     peakStateBytes = process.peakStateBytes();
     sensors = new Sensors(run, stay.device(), process.clockOriginMicros());
-    radio = medium.attachRadio(handover.state(), this::addEvents);
+    radio = medium.attachRadio(handover, stay.startMicros(), this::addEvents);
   }
 
   /**
@@ -120,7 +120,7 @@ final class Participant {
     }
     events.subList(0, arrived.size()).clear();
     radio.countStep();
-    if (!arrived.isEmpty() || (booted && nextTimerMicros <= timeMicros)) {
+    if (hasChargedEvent(arrived) || (booted && nextTimerMicros <= timeMicros)) {
       radio.settleLedger().wakeProcessor(timeMicros, hasLinkEvent(arrived));
     }
     return new HandsetRequest(
@@ -203,9 +203,20 @@ final class Participant {
         radio.settleLedger().exportState());
   }
 
+  /** A device learns of coverage for free. */
+  private static boolean hasChargedEvent(List<RadioEvent> arrived) {
+    for (RadioEvent event : arrived) {
+      if (!(event instanceof RadioEvent.NetworkChanged)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean hasLinkEvent(List<RadioEvent> arrived) {
     for (RadioEvent event : arrived) {
-      if (!(event instanceof RadioEvent.AdvertHeard)) {
+      if (!(event instanceof RadioEvent.AdvertHeard
+          || event instanceof RadioEvent.NetworkChanged)) {
         return true;
       }
     }

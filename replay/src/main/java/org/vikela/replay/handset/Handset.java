@@ -137,6 +137,7 @@ public final class Handset {
     } else if (operation instanceof Operation.PublishFile publish) {
       workload.publishFile(sequence, publish.publication(), deviceIndex, timeMicros);
     } else if (operation instanceof Operation.ReadInbox) {
+      workload.advanceStatuses(factory.getStatusCount());
       workload.readInbox();
       store.stageCompletion(sequence, null);
     } else if (operation instanceof Operation.ImportRoster) {

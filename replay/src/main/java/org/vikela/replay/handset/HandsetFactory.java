@@ -54,6 +54,10 @@ public final class HandsetFactory {
     return devices.get(device).lifecycle().replacedMicros();
   }
 
+  int getStatusCount() {
+    return settings.getStatusCount();
+  }
+
   SeededProgram getProgram() {
     return program;
   }

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Curves;
 import org.vikela.core.identity.Enrolment;
@@ -71,7 +73,7 @@ public final class SeededProgram {
               for (Destinations.Facility facility : facilities) {
                 appendFacility(
                     facility,
-                    devices.get(facility.members().get(0)).village(),
+                    devices.get(facility.members().get(0)),
                     firstIndex,
                     latestEntries.size());
               }
@@ -124,7 +126,7 @@ public final class SeededProgram {
   private void appendDevice(int index, long timeMicros, List<Member> latestEntries) {
     DeviceSpec device = devices.get(index);
     if (timeMicros == device.enrolledMicros()) {
-      appendEntry(index, device.id(), device.village(), null);
+      appendEntry(index, device.id(), device, null);
       latestEntries.add(members.get(members.size() - 1));
       return;
     }
@@ -144,16 +146,17 @@ public final class SeededProgram {
   }
 
   private void appendFacility(
-      Destinations.Facility facility, String village, int firstIndex, int endIndex) {
+      Destinations.Facility facility, DeviceSpec firstMember, int firstIndex, int endIndex) {
     List<Integer> enrolled = facility.members().stream().filter(index -> index < endIndex).toList();
     if (enrolled.stream().anyMatch(index -> index >= firstIndex)) {
-      appendEntry(facility.index(), facility.id(), village, new Facility(enrolled));
+      appendEntry(facility.index(), facility.id(), firstMember, new Facility(enrolled));
     }
   }
 
-  private void appendEntry(int index, String id, String village, @Nullable Facility facility) {
-    int villageIndex = villageIndexes.computeIfAbsent(village, name -> villageIndexes.size());
-    Enrolment enrolment = new Enrolment(id, id, village, facility == null);
+  private void appendEntry(int index, String id, DeviceSpec site, @Nullable Facility facility) {
+    int villageIndex =
+        villageIndexes.computeIfAbsent(site.village(), name -> villageIndexes.size());
+    Enrolment enrolment = new Enrolment(id, id, site.village(), facility == null, site.district());
     members.add(new Member(members.size() + 1, index, villageIndex, 0, false, enrolment, facility));
   }
 
@@ -192,40 +195,51 @@ public final class SeededProgram {
     }
 
     @Override
-    public int getVersion() {
+    public int getEntryCount() {
       return entryCount;
     }
 
     @Override
-    public Member getMember(int version) {
-      return members.get(version - 1);
+    public Member readMember(int position) {
+      return members.get(position);
     }
 
     @Override
-    public PublicKeys getKeys(int version) {
+    public PublicKeys readKeys(int position) {
+      Member member = readMember(position);
       return keysByVersion.computeIfAbsent(
-          version,
+          member.version(),
           key ->
-              getMember(key).isFacility()
-                  ? RosterLog.super.getKeys(key)
-                  : deriveKeys(getMember(key).index(), getMember(key).generation())
-                      .getPublicKeys());
+              member.isFacility()
+                  ? RosterLog.super.readKeys(position)
+                  : deriveKeys(member.index(), member.generation()).getPublicKeys());
     }
 
     @Override
-    public RosterEntry getEntry(int version) {
-      return entriesByVersion.computeIfAbsent(version, key -> signEntry(getMember(key)));
+    public RosterEntry readEntry(int position) {
+      return entriesByVersion.computeIfAbsent(position + 1, key -> signEntry(readMember(position)));
+    }
+
+    /**
+     * Every device starts with the first roster, so those entries need no hash, nor a signature.
+     */
+    @Override
+    public void visitEntry(int position, ObjLongConsumer<Member> visitor) {
+      boolean isInitial = position < versionsByTime.firstEntry().getValue();
+      visitor.accept(
+          readMember(position),
+          isInitial ? new SplittableRandom(position).nextLong() : readEntry(position).getId());
     }
 
     private RosterEntry signEntry(Member member) {
       if (member.facility() == null) {
-        return RosterEntry.sign(member, getKeys(member.version()), programKeys);
+        return RosterEntry.sign(member, readKeys(member.version() - 1), programKeys);
       }
       List<PublicKeys> memberKeys =
           member.facility().memberIndexes().stream()
               .map(index -> deriveKeys(index, 0).getPublicKeys())
               .toList();
-      return RosterEntry.signFacility(member, memberKeys, null, programKeys);
+      return RosterEntry.signFacility(member, memberKeys, programKeys);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.vikela.replay.handset;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +20,9 @@ import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.ReferralState;
+import org.vikela.core.message.api.StatusRequest;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.history.HistoryRecord;
 import org.vikela.scenario.FileRequest;
@@ -31,6 +35,19 @@ final class WorkloadClient {
   private static final String ACCEPTED = "";
   private static final InboxFilter UNREAD =
       new InboxFilter(true, null, null, null, null, null, null);
+
+  private static final InboxFilter URGENT =
+      new InboxFilter(null, Priority.URGENT, null, null, null, null, null);
+
+  /** The statuses that a user sets on an urgent note, in turn. */
+  private static final List<StatusRequest> STATUSES =
+      List.of(
+          new StatusRequest(ReferralState.SEEN),
+          new StatusRequest(ReferralState.ARRIVED),
+          new StatusRequest(ReferralState.COMPLETED, "i".repeat(120), null, List.of(), null));
+
+  /** A user looks for unfinished notes until she has passed this many finished ones. */
+  private static final int MAX_FINISHED_COUNT = 16;
 
   private final Handset handset;
   private final RecordingStore store;
@@ -105,10 +122,42 @@ final class WorkloadClient {
     }
   }
 
+  /** Sets the next of the first {@code statusCount} {@link #STATUSES} on each urgent note. */
+  void advanceStatuses(int statusCount) {
+    if (statusCount > 0) {
+      try {
+        runTransaction(
+            services ->
+                advanceStatuses(services.messages().getInbox(), STATUSES.subList(0, statusCount)));
+      } catch (StoreFullException e) {
+        // The notes keep their statuses until the next interval.
+      }
+    }
+  }
+
+  private static void advanceStatuses(ReceivedNotes inbox, List<StatusRequest> statuses) {
+    int finishedCount = 0;
+    for (long beforeIndex = Long.MAX_VALUE;
+        beforeIndex > 0 && finishedCount < MAX_FINISHED_COUNT; ) {
+      InboxFilter.Batch batch = inbox.searchEntries(URGENT, beforeIndex, MAX_FINISHED_COUNT);
+      for (InboxEntry entry : batch.entries()) {
+        Optional<StatusRequest> next =
+            statuses.stream()
+                .filter(status -> !entry.status().hasReached(status.state()))
+                .findFirst();
+        if (next.isEmpty()) {
+          finishedCount++;
+        } else if (entry.kind() == InboxEntry.Kind.MESSAGE) {
+          inbox.setStatus(entry.index(), next.get(), null);
+        }
+      }
+      beforeIndex = batch.nextBeforeIndex();
+    }
+  }
+
   void importRoster(Roster roster) {
     try {
-      runTransaction(
-          services -> services.membership().importEntries(roster.getLog(), roster.getVersion()));
+      runTransaction(services -> services.membership().importRoster(roster.getLog()));
     } catch (StoreFullException e) {
       // The next import, or a handset with a later roster, supplies the entries.
     }

@@ -11,7 +11,9 @@ import java.util.stream.LongStream;
 import org.vikela.replay.handset.NumberedOperation;
 import org.vikela.replay.handset.Operation;
 import org.vikela.replay.settings.RunSettings;
+import org.vikela.replay.state.Gateway;
 import org.vikela.replay.state.WorkloadItem;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FaultKind;
@@ -23,7 +25,7 @@ import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
 import org.vikela.scenario.Scenario;
 
-/** The traffic and faults of a scenario, by device. Thread-safe. */
+/** The traffic, faults, coverage and links of a scenario, by device. Thread-safe. */
 public final class Workloads {
   private record TimedOperation(long timeMicros, Operation operation) {}
 
@@ -32,6 +34,8 @@ public final class Workloads {
   private final Map<Integer, List<FileRequest>> requests;
   private final Map<Integer, List<PlannedTrip>> trips;
   private final Map<Integer, List<Fault>> faults;
+  private final Map<Integer, List<Coverage>> coverage;
+  private final Gateways gateways;
   private final List<DeviceSpec> devices;
   private final RunSettings settings;
   private final long durationMicros;
@@ -47,6 +51,10 @@ public final class Workloads {
     requests = groupByDevice(scenario.requests(), FileRequest::device);
     faults = groupByDevice(scenario.faults(), Fault::device);
     trips = groupByDevice(scenario.trips(), PlannedTrip::device);
+    coverage =
+        groupByDevice(
+            settings.installations().hasHub() ? scenario.coverage() : List.of(), Coverage::device);
+    gateways = new Gateways(scenario.links(), settings.narrowband());
     devices = scenario.devices();
     rosterImports =
         groupByDevice(
@@ -81,6 +89,18 @@ public final class Workloads {
     }
     items.sort(Comparator.comparingLong(WorkloadItem::timeMicros));
     return items;
+  }
+
+  /** Returns when {@code device} can reach the hubs. */
+  public SignalTimeline createSignalTimeline(int device) {
+    return devices.get(device).hub()
+        ? SignalTimeline.createForHub(device)
+        : new SignalTimeline(coverage.getOrDefault(device, List.of()));
+  }
+
+  /** Returns the narrowband modems of {@code device}, with all of their links. */
+  public Gateway getGateway(int device) {
+    return gateways.getGateway(device);
   }
 
   private int findFirstEnrolled(long timeMicros) {

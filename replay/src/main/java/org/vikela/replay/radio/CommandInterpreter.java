@@ -18,8 +18,14 @@ final class CommandInterpreter {
     if (command instanceof RadioCommand.Send send) {
       checkFrames(radio, send.frames());
       withOpenLink(radio, send.linkId(), link -> link.sendBatch(send));
+      withUplink(radio, send.linkId(), end -> end.sendBatch(send));
     } else if (command instanceof RadioCommand.Close close) {
       withOpenLink(radio, close.linkId(), LinkEnd::closeLink);
+      withUplink(radio, close.linkId(), UplinkEnd::closeLink);
+    } else if (command instanceof RadioCommand.OpenUplink open) {
+      radio.modem.startDial(open.endpoint());
+    } else if (command instanceof RadioCommand.TransmitFrame transmit) {
+      radio.transceivers.get(transmit.modemIndex()).transmitFrame(transmit.bytes());
     } else if (command instanceof RadioCommand.Connect connect) {
       radio.connector.startDial(connect.address(), radios.get(connect.address()));
     } else if (command instanceof RadioCommand.SetAdvert advert) {
@@ -36,7 +42,7 @@ final class CommandInterpreter {
       radio.station.leaveGroup();
     } else if (command instanceof RadioCommand.Reset) {
       radio.resetRadio();
-    } else {
+    } else if (!(command instanceof RadioCommand.AdmitLink)) {
       throw new IllegalStateException("the radio model has no rule for " + command.getClass());
     }
   }
@@ -47,6 +53,13 @@ final class CommandInterpreter {
         action.accept(link);
         return;
       }
+    }
+  }
+
+  private static void withUplink(Radio radio, long linkId, Consumer<UplinkEnd> action) {
+    UplinkEnd end = radio.modem.findEnd(linkId);
+    if (end != null) {
+      action.accept(end);
     }
   }
 

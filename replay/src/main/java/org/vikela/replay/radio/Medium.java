@@ -10,7 +10,10 @@ import java.util.function.Consumer;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Handover;
 import org.vikela.replay.state.TimedEvent;
+import org.vikela.replay.uplink.Group;
+import org.vikela.replay.uplink.Packet;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.Gathering;
@@ -26,18 +29,23 @@ public final class Medium {
   private final Map<String, ActiveGathering> gatheringsByPlace = new HashMap<>();
   private final CommandInterpreter interpreter = new CommandInterpreter(radios);
   private final ScanQueue scanQueue;
+  private final Group group;
 
-  public Medium(RadioContext context) {
+  public Medium(RadioContext context, Group group) {
+    this.group = group;
     this.context = context;
     airtime = new Airtime(context);
     scanQueue = new ScanQueue(context);
   }
 
   /** Adds a radio, which is off until {@link Radio#setPowered}. */
-  public Radio attachRadio(DeviceState state, Consumer<List<TimedEvent>> eventSink) {
-    Radio radio = new Radio(context, airtime, scanQueue, state, eventSink);
+  public Radio attachRadio(
+      Handover handover, long stayStartMicros, Consumer<List<TimedEvent>> eventSink) {
+    DeviceState state = handover.state();
+    Reception reception = new Reception(context.queue(), group, handover, stayStartMicros);
+    Radio radio = new Radio(context, airtime, scanQueue, state, reception, eventSink);
     radios.put(radio.address, radio);
-    radio.restoreState(state.radio());
+    radio.restoreState(state.radio(), handover.gateway());
     return radio;
   }
 
@@ -58,6 +66,12 @@ public final class Medium {
 
   public void endNextFrame() {
     airtime.endNextFrame();
+  }
+
+  /** Passes the group's next packet to its destination. */
+  public void deliverNextPacket() {
+    Packet packet = group.takeNextPacket();
+    radios.get(packet.getDestination()).receivePacket(packet);
   }
 
   public void beginContact(Contact contact) {

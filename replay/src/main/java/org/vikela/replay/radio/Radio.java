@@ -13,9 +13,12 @@ import org.vikela.core.platform.ScanMode;
 import org.vikela.replay.energy.EnergyLedger;
 import org.vikela.replay.energy.RadioLoad;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Gateway;
 import org.vikela.replay.state.RadioState;
 import org.vikela.replay.state.TimedEvent;
+import org.vikela.replay.state.TransceiverState;
 import org.vikela.replay.time.EventQueue;
+import org.vikela.replay.uplink.Packet;
 import org.vikela.scenario.Micros;
 
 /** One device's radio during a stay: its parts, its power and its battery. */
@@ -30,6 +33,8 @@ public final class Radio {
   final Scanner scanner;
   final Connector connector;
   final WifiStation station;
+  final Modem modem;
+  final List<Transceiver> transceivers = new ArrayList<>();
   final List<LinkEnd> links = new ArrayList<>();
 
   /** The demand of the senders in range, by {@link SharedChannel}, which maintains it. */
@@ -50,6 +55,7 @@ public final class Radio {
       Airtime airtime,
       ScanQueue scanQueue,
       DeviceState state,
+      Reception reception,
       Consumer<List<TimedEvent>> eventSink) {
     this.context = context;
     this.airtime = airtime;
@@ -63,6 +69,7 @@ public final class Radio {
     scanner = new Scanner(context, scanQueue, this, state.radio().scan());
     connector = new Connector(context, this);
     station = new WifiStation(context, this);
+    modem = new Modem(context, this, state.radio().modem(), reception);
   }
 
   /** Returns the ledger, settled up to now. */
@@ -109,11 +116,15 @@ public final class Radio {
         nextLinkId,
         links.stream().filter(link -> !link.isConnected()).map(LinkEnd::exportState).toList(),
         connector.exportState(),
-        station.exportState());
+        station.exportState(),
+        modem.exportState(),
+        transceivers.isEmpty()
+            ? List.of()
+            : transceivers.stream().map(Transceiver::exportState).toList());
   }
 
   /** Resumes what was pending at the end of the previous stay. */
-  void restoreState(RadioState state) {
+  void restoreState(RadioState state, Gateway gateway) {
     scanner.scheduleDowngrade();
     state.lostLinks().forEach(link -> LinkEnd.restoreEnd(context, this, link));
     if (state.dial() != null) {
@@ -122,11 +133,35 @@ public final class Radio {
     if (state.group() != null) {
       station.restoreGroup(state.group());
     }
+    modem.restoreState(state.modem());
+    for (int index = 0; index < gateway.channels().size(); index++) {
+      TransceiverState previous =
+          state.transceivers().isEmpty()
+              ? TransceiverState.INITIAL
+              : state.transceivers().get(index);
+      transceivers.add(
+          new Transceiver(context, this, index, gateway.channels().get(index), previous));
+    }
+  }
+
+  /** Handles a packet of an uplink or of a narrowband channel, which arrives now. */
+  void receivePacket(Packet packet) {
+    if (packet.content() instanceof Packet.ModemFrame frame) {
+      for (Transceiver transceiver : transceivers) {
+        if (transceiver.getChannelName().equals(frame.channel())) {
+          transceiver.receiveFrame(packet.source(), frame);
+        }
+      }
+    } else {
+      modem.receivePacket(packet);
+    }
   }
 
   /** Ends the stay, and with it every scheduled action. */
   void markDetached() {
     detached = true;
+    modem.reception.endStay();
+    transceivers.forEach(Transceiver::endStay);
     scanner.cancelWindow();
   }
 
@@ -225,6 +260,8 @@ public final class Radio {
     connector.cancelDial();
     List.copyOf(links).forEach(LinkEnd::resetLink);
     station.leaveGroup();
+    modem.resetModem();
+    transceivers.forEach(Transceiver::resetModem);
     updateLoad();
   }
 
@@ -272,6 +309,8 @@ public final class Radio {
         List.copyOf(links).forEach(LinkEnd::abortEnd);
         station.leaveGroup();
       }
+      modem.handlePowerChange();
+      transceivers.forEach(Transceiver::handlePowerChange);
     }
     updateLoad();
   }

@@ -7,12 +7,16 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.plan.Encounter;
+import org.vikela.replay.plan.SignalTimeline;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.state.Condition;
 import org.vikela.replay.state.DeviceState;
+import org.vikela.replay.state.Gateway;
 import org.vikela.replay.state.Handover;
+import org.vikela.replay.state.Signal;
 import org.vikela.replay.state.WorkloadItem;
 import org.vikela.replay.time.EventQueue;
+import org.vikela.replay.uplink.Promise;
 import org.vikela.scenario.Micros;
 
 /**
@@ -38,6 +42,8 @@ final class DeviceSchedule {
   private final EncounterTask.Host host;
   private final Deque<Assignment> assignments = new ArrayDeque<>();
   private final List<WorkloadItem> workload;
+  private final SignalTimeline signals;
+  private final Gateway gateway;
   private int workloadIndex;
   private @Nullable Assignment current;
 
@@ -48,14 +54,33 @@ final class DeviceSchedule {
   private long wakeMicros = EventQueue.NEVER;
   private volatile DeviceState checkpoint;
 
-  DeviceSchedule(EncounterTask.Host host, int device, List<WorkloadItem> workload) {
+  DeviceSchedule(
+      EncounterTask.Host host,
+      int device,
+      List<WorkloadItem> workload,
+      SignalTimeline signals,
+      Gateway gateway) {
     this.host = host;
+    this.signals = signals;
+    this.gateway = gateway;
     this.workload = workload;
     checkpoint = DeviceState.createInitial(device);
   }
 
   DeviceState getCheckpoint() {
     return checkpoint;
+  }
+
+  /** Returns what the device promises if it continues from {@code state}. */
+  Promise createPromise(DeviceState state) {
+    return new Promise(
+        state.device(),
+        state.timeMicros(),
+        state.timeMicros() >= host.run().header().durationMicros()
+            ? EventQueue.NEVER
+            : Math.min(
+                signals.findCoveredMicros(state.timeMicros()),
+                Math.max(state.timeMicros(), gateway.onlineMicros())));
   }
 
   Condition findCondition(long timeMicros) {
@@ -129,6 +154,11 @@ final class DeviceSchedule {
             || assignments.element().stay().startMicros() > stay.startMicros());
   }
 
+  /** Returns whether the next assignment is a stay that a failure has interrupted. */
+  synchronized boolean isRejoinDue() {
+    return rejoinDue;
+  }
+
   synchronized void saveCheckpoint(Stay stay, DeviceState state) {
     if (isCurrent(stay)) {
       checkpoint = state;
@@ -152,12 +182,24 @@ final class DeviceSchedule {
       return null;
     }
     current = selectAssignment(state, durationMicros);
+    long endMicros = current.stay().endMicros();
+    // The interrupted encounter holds the hubs back, so a device that is to rejoin it has no
+    // signal and no narrowband link.
+    List<Signal> staySignals =
+        rejoinDue
+            ? signals.listSignalsAfter(endMicros)
+            : signals.listSignals(state.timeMicros(), endMicros);
+    Gateway stayGateway =
+        rejoinDue
+            ? gateway.disconnectUntil(endMicros)
+            : gateway.selectInterval(state.timeMicros(), endMicros);
     Dispatch dispatch =
         new Dispatch(
             current,
-            new Handover(state, selectWorkload(state.timeMicros(), current.stay().endMicros())),
+            new Handover(
+                state, selectWorkload(state.timeMicros(), endMicros), staySignals, stayGateway),
             wakeMicros);
-    if (wakeMicros < current.stay().endMicros()) {
+    if (wakeMicros < endMicros) {
       wakeMicros = EventQueue.NEVER;
     }
     return dispatch;

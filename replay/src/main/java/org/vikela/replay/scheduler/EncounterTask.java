@@ -1,5 +1,6 @@
 package org.vikela.replay.scheduler;
 
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,6 +17,9 @@ import org.vikela.replay.engine.StayListener;
 import org.vikela.replay.plan.Encounter;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.state.Handover;
+import org.vikela.replay.uplink.Grant;
+import org.vikela.replay.uplink.GroupReport;
+import org.vikela.replay.uplink.UplinkPort;
 
 /**
  * Drives one {@link EncounterRun} on the executor. Any thread may post to it; it occupies a thread
@@ -30,6 +34,7 @@ final class EncounterTask {
   record Host(
       RunContext run,
       EnginePorts ports,
+      UplinkPort uplinks,
       StayListener listener,
       Consumer<Stay> onBlocked,
       CompletableFuture<Void> completion) {}
@@ -39,6 +44,7 @@ final class EncounterTask {
 
   private final Host host;
   private final Encounter encounter;
+  private final long rank;
   private final Executor executor;
   private final Queue<Message> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean active = new AtomicBoolean();
@@ -50,6 +56,7 @@ final class EncounterTask {
   EncounterTask(Host host, Encounter encounter, long rank) {
     this.host = host;
     this.encounter = encounter;
+    this.rank = rank;
     executor = action -> host.ports().executor().execute(new RankedTask(rank, action));
   }
 
@@ -78,6 +85,22 @@ final class EncounterTask {
         });
   }
 
+  /**
+   * Every other group may be waiting for this one, so it resumes first; a gathering keeps its rank,
+   * by which an executor recognizes it. Packets that come after the end go back to the router.
+   */
+  private void postGrant(Grant grant) {
+    enqueueMessage(
+        new Message(
+            participants -> Objects.requireNonNull(run).acceptGrant(grant),
+            () ->
+                host.uplinks()
+                    .submitReport(
+                        GroupReport.returnPackets(grant.group(), grant.packets()),
+                        this::postGrant)),
+        encounter.gatherings().isEmpty() ? Long.MAX_VALUE : rank);
+  }
+
   /** Has the next demand for {@code stay} announced, even if it equals the last one. */
   private void resetDemand(Stay stay) {
     if (lastDemand instanceof Demand.Arrival arrival && arrival.stay().equals(stay)) {
@@ -86,11 +109,15 @@ final class EncounterTask {
   }
 
   private void enqueueMessage(Message message) {
+    enqueueMessage(message, rank);
+  }
+
+  private void enqueueMessage(Message message, long resumeRank) {
     mailbox.add(message);
     if (ended) {
       runFallbacks();
     } else if (active.compareAndSet(false, true)) {
-      executor.execute(() -> resumeRun(null));
+      host.ports().executor().execute(new RankedTask(resumeRank, () -> resumeRun(null)));
     }
   }
 
@@ -103,7 +130,12 @@ final class EncounterTask {
   private void resumeRun(@Nullable CompletableFuture<Void> batchCompletion) {
     try {
       if (run == null) {
-        run = new EncounterRun(host.run(), encounter, host.listener());
+        run =
+            new EncounterRun(
+                host.run(),
+                encounter,
+                host.listener(),
+                report -> host.uplinks().submitReport(report, this::postGrant));
       }
       EncounterRun current = run;
       if (batchCompletion != null) {

@@ -27,7 +27,11 @@ import org.vikela.replay.settings.RunSettings;
 import org.vikela.replay.state.Condition;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
+import org.vikela.replay.state.ModemState;
 import org.vikela.replay.time.EventQueue;
+import org.vikela.replay.uplink.PacketRouter;
+import org.vikela.replay.uplink.Promise;
+import org.vikela.replay.uplink.UplinkPort;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.Lifecycle;
 import org.vikela.scenario.Scenario;
@@ -49,15 +53,25 @@ public final class Scheduler {
   private final AtomicInteger finishedCount = new AtomicInteger();
   private volatile long resumeMicros;
 
-  /** Plans the run. {@code scenario} holds at least the slice of the local devices. */
+  /** Plans a run whose router is in this process. */
   public Scheduler(Scenario scenario, RunSettings settings, EnginePorts ports, RemotePort remote) {
+    this(scenario, settings, ports, remote, new PacketRouter(scenario, settings));
+  }
+
+  /** Plans the run. {@code scenario} holds at least the slice of the local devices. */
+  public Scheduler(
+      Scenario scenario,
+      RunSettings settings,
+      EnginePorts ports,
+      RemotePort remote,
+      UplinkPort uplinks) {
     this.scenario = scenario;
     this.remote = remote;
     tasksByStay = new ConcurrentHashMap<>(2 * scenario.contacts().size());
     RunContext run = new RunContext(scenario.header(), settings, ports.history(), ports.loop());
     host =
         new EncounterTask.Host(
-            run, ports, new Listener(), this::handleBlocked, new CompletableFuture<>());
+            run, ports, uplinks, new Listener(), this::handleBlocked, new CompletableFuture<>());
     ForkJoinTask<?> scheduleCreation = ForkJoinTask.adapt(this::createSchedules).fork();
     List<Encounter> encounters = Encounters.listEncounters(scenario);
     long[] ranks = Encounters.computeRanks(encounters, scenario.devices().size());
@@ -184,6 +198,13 @@ public final class Scheduler {
     return getSchedule(device).getCheckpoint();
   }
 
+  /** Returns what each local device promised at its checkpoint, for a router that has restarted. */
+  public List<Promise> listPromises() {
+    return schedules.values().stream()
+        .map(schedule -> schedule.createPromise(schedule.getCheckpoint()))
+        .toList();
+  }
+
   /** Returns a time that every local device has reached. */
   public long getMinTimeMicros() {
     return listCheckpoints().stream()
@@ -211,7 +232,13 @@ public final class Scheduler {
         .forEach(
             device ->
                 schedules.put(
-                    device, new DeviceSchedule(host, device, workloads.listItems(device))));
+                    device,
+                    new DeviceSchedule(
+                        host,
+                        device,
+                        workloads.listItems(device),
+                        workloads.createSignalTimeline(device),
+                        workloads.getGateway(device))));
   }
 
   private void planAssignments(Encounter encounter, long rank) {
@@ -230,7 +257,12 @@ public final class Scheduler {
   }
 
   private void continueDevice(DeviceState state) {
-    DeviceSchedule.Dispatch dispatch = getSchedule(state.device()).beginNextAssignment(state);
+    DeviceSchedule schedule = getSchedule(state.device());
+    // After a failure, the router may have a promise from a copy that an encounter has evicted.
+    if (state.radio().modem().promisedMicros() == ModemState.NONE || schedule.isRejoinDue()) {
+      host.uplinks().submitPromises(List.of(schedule.createPromise(state)));
+    }
+    DeviceSchedule.Dispatch dispatch = schedule.beginNextAssignment(state);
     if (dispatch == null) {
       if (finishedCount.incrementAndGet() == schedules.size()) {
         host.completion().complete(null);

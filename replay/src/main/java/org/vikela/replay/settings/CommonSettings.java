@@ -18,13 +18,24 @@ public record CommonSettings(
         radio, urgentCopyLimit, routineCopyLimit, cacheBytes, divisor, policies);
   }
 
-  DeviceSettings createDeviceSettings(long deviceCacheBytes) {
+  DeviceSettings createDeviceSettings(long deviceCacheBytes, boolean mains) {
     return new DeviceSettings(
-        radio,
+        mains ? createMainsProfile() : radio,
         urgentCopyLimit,
         routineCopyLimit,
         deviceCacheBytes,
         fileScale == 1 ? FileScale.NONE : new DivisorScale(fileScale),
         policies);
+  }
+
+  private RadioProfile createMainsProfile() {
+    return new RadioProfile(
+        radio.advert(),
+        radio.scan(),
+        radio.cpu(),
+        radio.link(),
+        radio.wifi(),
+        RadioProfile.Budget.UNLIMITED,
+        radio.uplink());
   }
 }

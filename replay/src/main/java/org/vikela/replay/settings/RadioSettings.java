@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.scenario.Micros;
 
-/** Reads the {@code radio.*} and {@code energy.*} settings. */
+/** Reads the {@code radio.*}, {@code uplink.*} and {@code energy.*} settings. */
 final class RadioSettings {
   private static final String DEFAULT_PROFILE = "android";
   private static final double MILLI_PER_UNIT = 1_000;
@@ -13,6 +13,8 @@ final class RadioSettings {
   private static final double MIN_ENERGY_SCALE = 1e-6;
   private static final double MAX_JOULES = 1e12;
   private static final double MAX_DELAY_SECONDS = 600;
+  private static final double MIN_ROUND_TRIP_SECONDS = 0.001;
+  private static final double MAX_ROUND_TRIP_SECONDS = 10;
   private static final double MAX_PERIOD_SECONDS = 1e9;
   private static final double MIN_PERIOD_SECONDS = 60;
 
@@ -47,7 +49,8 @@ final class RadioSettings {
         readCpu(defaults.cpu(), energyScale),
         readLink(defaults.link()),
         readWifi(Objects.requireNonNull(defaults.wifi())),
-        readBudget(defaults.budget()));
+        readBudget(defaults.budget()),
+        readUplink(defaults.uplink()));
   }
 
   double readRangeMeters() {
@@ -120,6 +123,18 @@ final class RadioSettings {
         values.readNumber("energy.budget_j", defaults.joules(), 0, MAX_JOULES),
         readMicros(
             "energy.period_s", defaults.periodMicros(), MIN_PERIOD_SECONDS, MAX_PERIOD_SECONDS));
+  }
+
+  private RadioProfile.Uplink readUplink(RadioProfile.Uplink defaults) {
+    return new RadioProfile.Uplink(
+        readMicros(
+            "uplink.round_trip_s",
+            defaults.roundTripMicros(),
+            MIN_ROUND_TRIP_SECONDS,
+            MAX_ROUND_TRIP_SECONDS),
+        values.readNumber("uplink.wake_j", defaults.wakeJoules(), 0, MAX_JOULES),
+        defaults.tailMicros(),
+        readMilli("uplink.active_mw", defaults.activeWatts()));
   }
 
   private double readMilli(String key, double defaultValue) {

@@ -14,7 +14,8 @@ public enum RandomStream {
   ADVERT_LOSS,
   ADVERT_PHASE,
   SCAN_PHASE,
-  DIAL_FAILURE;
+  DIAL_FAILURE,
+  FRAME_LOSS;
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int MANTISSA_BITS = 53;

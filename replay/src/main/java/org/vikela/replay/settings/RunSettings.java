@@ -31,6 +31,8 @@ public record RunSettings(
     long commitMicros,
     double wanderPpm,
     double rangeMeters,
+    NarrowbandSettings narrowband,
+    Installations installations,
     Map<String, String> values,
     Map<String, String> overriddenDefaults) {
   /** The largest error of a monotonic clock that devices are specified for. */
@@ -42,6 +44,8 @@ public record RunSettings(
   private static final int MIN_COPY_LIMIT = 2;
   private static final int MAX_COPY_LIMIT = 1 << 30;
   private static final String DECLARED_TRIP_SHARE = "trips.declared_share";
+  private static final String STATUS_COUNT = "inbox.status_count";
+  private static final int MAX_STATUS_COUNT = 3;
   private static final long MAX_CACHE_BYTES = 1L << 50;
   private static final long MONTH_HOURS = 365 * 24 / 12;
   private static final long MAX_INTERVAL_HOURS = 1_000_000;
@@ -70,6 +74,7 @@ public record RunSettings(
     values.readNumber(DECLARED_TRIP_SHARE, 0, 0, 1);
     values.readInteger(ScenarioHeader.RETENTION_DAYS_KEY, 0, 0, ProgramSettings.MAX_RETENTION_DAYS);
     values.readInteger(ScenarioHeader.READ_INTERVAL_KEY, 0, 0, MAX_INTERVAL_HOURS);
+    values.readInteger(STATUS_COUNT, 0, 0, MAX_STATUS_COUNT);
     values.readInteger(ScenarioHeader.PERIOD_HOURS_KEY, MONTH_HOURS, 0, MAX_INTERVAL_HOURS);
     long commitMicros = radio.readDelayMicros("flash.commit_s", DEFAULT_COMMIT_MICROS);
     double wanderPpm = values.readNumber("clock.wander_ppm", DEFAULT_WANDER_PPM, 0, MAX_WANDER_PPM);
@@ -80,12 +85,14 @@ public record RunSettings(
         commitMicros,
         wanderPpm,
         radio.readRangeMeters(),
+        NarrowbandSettings.readSettings(values),
+        Installations.fromDevices(header.devices()),
         values.getEffectiveValues(),
         values.getOverriddenDefaults());
   }
 
   public DeviceSettings device() {
-    return common.createDeviceSettings(common.cacheBytes());
+    return common.createDeviceSettings(common.cacheBytes(), false);
   }
 
   public RadioProfile radio() {
@@ -103,6 +110,22 @@ public record RunSettings(
         commitMicros,
         wanderPpm,
         rangeMeters,
+        narrowband,
+        installations,
+        values,
+        overriddenDefaults);
+  }
+
+  /** Returns these settings for the hubs and mains-powered devices of {@code header}. */
+  public RunSettings withInstallations(ScenarioHeader header) {
+    return new RunSettings(
+        seed,
+        common,
+        commitMicros,
+        wanderPpm,
+        rangeMeters,
+        narrowband,
+        Installations.fromDevices(header.devices()),
         values,
         overriddenDefaults);
   }
@@ -113,11 +136,22 @@ public record RunSettings(
 
   public ProgramSettings getProgramSettings() {
     return new ProgramSettings(
-        TimeUnit.DAYS.toSeconds(getInteger(ScenarioHeader.RETENTION_DAYS_KEY)));
+            TimeUnit.DAYS.toSeconds(getInteger(ScenarioHeader.RETENTION_DAYS_KEY)))
+        .withHubs(installations.listHubs());
+  }
+
+  /** Returns the time from the end of a packet's transmission to its arrival. */
+  public long getUplinkLatencyMicros() {
+    return radio().uplink().roundTripMicros() / 2;
   }
 
   public long getReadIntervalMicros() {
     return TimeUnit.HOURS.toMicros(getInteger(ScenarioHeader.READ_INTERVAL_KEY));
+  }
+
+  /** Returns how many statuses users set on each urgent note, one at each reading. */
+  public int getStatusCount() {
+    return (int) getInteger(STATUS_COUNT);
   }
 
   public long getPeriodMicros() {
@@ -125,7 +159,7 @@ public record RunSettings(
   }
 
   public DeviceSettings getDeviceSettings(DeviceSpec spec) {
-    return common.createDeviceSettings(spec.cacheBytes().orElse(common.cacheBytes()));
+    return common.createDeviceSettings(spec.cacheBytes().orElse(common.cacheBytes()), spec.mains());
   }
 
   private long getInteger(String key) {

@@ -58,6 +58,10 @@ final class LocalDriver implements BatchRunner {
     return COMPLETED;
   }
 
+  List<Handset> getHandsets() {
+    return handsets;
+  }
+
   /** Passes the end of each device's commits to {@code history}. Call it after the last step. */
   void recordCommitsEnded(Consumer<HistoryRecord> history) {
     handsets.forEach(handset -> history.accept(handset.createCommitsEnded()));

@@ -12,6 +12,7 @@ import java.util.function.DoubleConsumer;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.engine.EnginePorts;
 import org.vikela.replay.engine.Pacer;
+import org.vikela.replay.handset.Handset;
 import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.settings.RunSettings;
 import org.vikela.scenario.Scenario;
@@ -41,6 +42,12 @@ public final class Simulator {
   /** Passes each record to {@code history}, on any thread. */
   public void runScenario(Consumer<HistoryRecord> history, DoubleConsumer progress)
       throws InterruptedException, ExecutionException {
+    runHandsets(history, progress);
+  }
+
+  /** Returns the handsets as the run leaves them. */
+  List<Handset> runHandsets(Consumer<HistoryRecord> history, DoubleConsumer progress)
+      throws InterruptedException, ExecutionException {
 
     try (WorkerPool pool = new WorkerPool(threadCount)) {
       // Loading the cryptography takes about as long as planning the run.
@@ -56,6 +63,7 @@ public final class Simulator {
       }
       driver.join().recordCommitsEnded(history);
       progress.accept(1);
+      return driver.join().getHandsets();
     }
   }
 

@@ -14,9 +14,10 @@ public record LedgerState(
     long silentMicros,
     long notScanningMicros,
     Wake wake,
-    long controlBytes) {
+    long controlBytes,
+    long uplinkBytes) {
   public static final LedgerState INITIAL =
-      new LedgerState(0, 0, 0, 0, 0, 0, new Wake(0, 0, 0, false), 0);
+      new LedgerState(0, 0, 0, 0, 0, 0, new Wake(0, 0, 0, false), 0, 0);
 
   /**
    * The processor's latest wake.

@@ -12,6 +12,7 @@ import org.vikela.core.platform.ScanMode;
  *
  * @param dial a pending dial, which will fail
  * @param group the membership of a Wi-Fi group that has no other member in range
+ * @param transceivers by modem index; empty before the first stay
  */
 public record RadioState(
     Advert advert,
@@ -19,9 +20,11 @@ public record RadioState(
     long nextLinkId,
     List<LostLink> lostLinks,
     @Nullable Dial dial,
-    @Nullable Group group) {
+    @Nullable Group group,
+    ModemState modem,
+    List<TransceiverState> transceivers) {
   public static final RadioState INITIAL =
-      new RadioState(Advert.OFF, Scan.OFF, 1, List.of(), null, null);
+      new RadioState(Advert.OFF, Scan.OFF, 1, List.of(), null, null, ModemState.INITIAL, List.of());
 
   /**
    * An advert that is first sent at {@code firstMicros}, and then once in each mean interval.

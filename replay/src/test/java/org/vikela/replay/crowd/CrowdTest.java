@@ -37,20 +37,31 @@ class CrowdTest {
     assertThat(countVideos(runScenario(Map.of()))).isEqualTo(DEVICE_COUNT - 1);
   }
 
+  /**
+   * Senders take a free channel by chance, so one crash says little. See
+   * journal/crowd-admission.md.
+   */
   @Test
   void crashOfAGroupsOwnerOrClientStallsItsChannelForUnderThirtySeconds() {
     addVideo();
     CrowdRun reference = runScenario(Map.of());
-    CrowdRun.Batch batch = reference.listBatches().get(reference.listBatches().size() / 2);
+    List<CrowdRun.Batch> batches = reference.listBatches();
 
-    for (int device : List.of(batch.device(), batch.receiver())) {
-      CrowdRun run = reference.repeatWithCrash(device, batch.seconds());
-      assertThat(
-              run.computeLongestStallSeconds(
-                  batch.channel(), batch.seconds(), batch.seconds() + 120))
-          .as("stall after the crash of device %d", device)
-          .isLessThan(30);
-    }
+    List<Double> stallSeconds =
+        IntStream.range(0, 18)
+            .parallel()
+            .mapToObj(
+                index -> {
+                  CrowdRun.Batch batch = batches.get(batches.size() * (6 + index / 2) / 20);
+                  return reference
+                      .repeatWithCrash(
+                          index % 2 == 0 ? batch.device() : batch.receiver(), batch.seconds())
+                      .computeLongestStallSeconds(
+                          batch.channel(), batch.seconds(), batch.seconds() + 120);
+                })
+            .toList();
+
+    assertThat(stallSeconds).allMatch(seconds -> seconds < 30);
   }
 
   @ParameterizedTest

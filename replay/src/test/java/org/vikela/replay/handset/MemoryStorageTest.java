@@ -8,9 +8,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.ExpectedToFail;
 
 class MemoryStorageTest {
   private static final Table TABLE = new Table(1, "test");
+  private static final Table CATALOG_TABLE = new Table(30, "catalog_page");
   private static final byte[] KEY = {1};
 
   private final MemoryStorage storage = new MemoryStorage(record -> {}, new ValueInterner());
@@ -52,6 +54,21 @@ class MemoryStorageTest {
     storage.wipe();
 
     assertThat(storage.get(TABLE, KEY)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(message = "state bytes with one catalog page")
+  void stateBytesIncludeTheCatalog() {
+    byte[] page = new byte[1_000];
+
+    storage.commit(
+        List.of(new WriteBatch.Write(CATALOG_TABLE, KEY, page)),
+        List.of(),
+        HandsetStorage.Cursor.INITIAL);
+
+    assertThat(storage.getStateBytes())
+        .as("state bytes with one catalog page")
+        .isEqualTo(KEY.length + page.length);
   }
 
   private void commitValue(byte[] value) {

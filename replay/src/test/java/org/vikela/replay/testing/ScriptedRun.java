@@ -2,9 +2,7 @@ package org.vikela.replay.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.vikela.core.platform.AdvertInterval;
 import org.vikela.core.platform.DeviceOutput;
@@ -31,11 +30,14 @@ import org.vikela.replay.simulation.SingleReplayer;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.Gathering;
+import org.vikela.scenario.Installation;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
 
@@ -62,11 +64,15 @@ public final class ScriptedRun {
   private final List<Contact> contacts = new ArrayList<>();
   private final List<Attendance> attendances = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
+  private final List<Coverage> coverage = new ArrayList<>();
+  private final List<NarrowbandLink> links = new ArrayList<>();
+  private final List<DeviceSpec> devices = new ArrayList<>(createDevices(DEVICE_COUNT));
   private final List<Action> actions = new ArrayList<>();
   private final List<HandsetRequest> requests = new ArrayList<>();
   private final List<HistoryRecord> history = new ArrayList<>();
   private Function<HandsetRequest, Optional<HandsetReply>> interceptor =
       request -> Optional.empty();
+  private IntUnaryOperator taskSelector = taskCount -> 0;
   private int commitsPerAction;
   private long coalescingMicros;
 
@@ -95,6 +101,29 @@ public final class ScriptedRun {
 
   public void setInterceptor(Function<HandsetRequest, Optional<HandsetReply>> next) {
     interceptor = next;
+  }
+
+  /** Has {@code selector} pick the index of the next task, from the number of runnable ones. */
+  public void setTaskSelector(IntUnaryOperator selector) {
+    taskSelector = selector;
+  }
+
+  public void setInstallation(int device, Installation installation) {
+    devices.set(device, devices.get(device).withInstallation(installation));
+  }
+
+  /** Call this in order of time for each device. */
+  public void addCoverage(double startSeconds, double endSeconds, int device, long bytesPerSecond) {
+    coverage.add(
+        new Coverage(
+            Micros.fromSeconds(startSeconds),
+            Micros.fromSeconds(endSeconds),
+            device,
+            bytesPerSecond));
+  }
+
+  public void addLink(NarrowbandLink link) {
+    links.add(link);
   }
 
   public void addContact(double startSeconds, double endSeconds, int deviceA, int deviceB) {
@@ -177,12 +206,22 @@ public final class ScriptedRun {
 
   /** Runs from {@code startSeconds}, as after a restart with the checkpoint {@code states}. */
   public void resumeScenario(List<DeviceState> states, double startSeconds) {
-    ScenarioHeader header = new ScenarioHeader(durationMicros, 0, createDevices(DEVICE_COUNT));
+    ScenarioHeader header = new ScenarioHeader(durationMicros, 0, devices);
     Contact.sortAndMerge(contacts);
     Scenario scenario =
         new Scenario(
-            header, contacts, listGatherings(), List.of(), List.of(), Map.of(), List.of(), faults);
-    Deque<Runnable> tasks = new ArrayDeque<>();
+            header,
+            contacts,
+            listGatherings(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            faults,
+            List.of(),
+            coverage,
+            NarrowbandLink.sortAndTrim(links));
+    List<Runnable> tasks = new ArrayList<>();
     EnginePorts ports =
         new EnginePorts(this::stepHandsets, tasks::add, Pacer.UNLIMITED, history::add);
     CompletableFuture<Void> completion =
@@ -190,7 +229,7 @@ public final class ScriptedRun {
                 scenario, RunSettings.resolve(header, settings, 1), ports, new SingleReplayer())
             .start(states, Micros.fromSeconds(startSeconds));
     while (!tasks.isEmpty()) {
-      tasks.remove().run();
+      tasks.remove(taskSelector.applyAsInt(tasks.size())).run();
     }
     assertThat(completion).isDone();
     completion.join();

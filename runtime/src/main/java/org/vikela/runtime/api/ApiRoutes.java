@@ -15,7 +15,15 @@ public final class ApiRoutes {
           new Route("GET", "/v1/trips", TripHandlers::listTrips),
           new Route("PUT", "/v1/trips", TripHandlers::declareTrip),
           new Route("DELETE", "/v1/trips", TripHandlers::cancelTrip),
+          new Route("PUT", "/v1/data-budget", UplinkHandlers::setDataBudget),
+          new Route("DELETE", "/v1/data-budget", UplinkHandlers::resetDataBudget),
           new Route("GET", "/v1/fleet", FleetHandlers::getFleet),
+          new Route("GET", "/v1/fleet/referrals", ReferralHandlers::getReferrals),
+          new Route(
+              "GET",
+              ReferralHandlers.CSV_PATH,
+              ReferralHandlers::mayReadCsv,
+              ReferralHandlers::exportCsv),
           new Route(
               "GET", FleetHandlers.CSV_PATH, FleetHandlers::mayReadCsv, FleetHandlers::exportCsv),
           new Route("GET", "/v1/damage", DamageHandlers::listDamage),
@@ -23,8 +31,10 @@ public final class ApiRoutes {
           new Route("GET", "/v1/roster", RosterHandlers::getRoster),
           new Route("PUT", "/v1/roster", RosterHandlers::importRoster),
           new Route("GET", "/v1/roster/entries", RosterHandlers::listEntries),
+          new Route("GET", InvitationHandlers.PATH, InvitationHandlers::getInvitations),
+          new Route("PUT", InvitationHandlers.PATH, InvitationHandlers::replaceInvitations),
           new Route("GET", "/v1/catalog/changes", CatalogChangeHandlers::listChanges),
-          new Route("GET", "/metrics", Metrics::getMetrics));
+          Metrics.createRoute(List::of));
 
   public static final List<Route> ROUTES =
       Stream.of(

@@ -2,7 +2,6 @@ package org.vikela.runtime.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
 import org.vikela.core.DeviceStatus;
 import org.vikela.core.Services;
 import org.vikela.core.discovery.ListeningStatus;
@@ -32,10 +31,9 @@ final class DeviceHandlers {
     DeviceStatus status = services.status();
     Membership membership = services.membership();
     Member self = membership.getSelf();
-    Member latest = Objects.requireNonNullElse(membership.findMember(self.index()), self);
     ObjectNode json =
         RosterJson.encodeMember(self)
-            .put("revoked", latest.revoked() || latest.generation() > self.generation())
+            .put("revoked", membership.isWithdrawn())
             .put("notes_locked", services.messages().getLock().isLocked())
             .put("program_id", membership.getProgramId())
             .put("headquarters", services.fleet().getHeadquarters().enrolment().deviceId())
@@ -55,6 +53,8 @@ final class DeviceHandlers {
     putStorage(json.putObject("storage"), status, services.files().getStatus());
     json.set("damage", DamageHandlers.encodeTotals(status.getDamageLog()));
     putQueues(json.putObject("queues"), services.messages().getStatistics());
+    json.set("uplink", UplinkHandlers.encodeStatus(services.uplinks().getStatus()));
+    GatewayJson.putStatuses(json.putArray("modems"), status.listGateways());
     putContacts(json, status);
     return json;
   }

@@ -20,8 +20,10 @@ import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.fleet.DeviceReport;
 import org.vikela.core.fleet.VillageStatus;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Names;
 import org.vikela.core.kernel.Micros;
+import org.vikela.runtime.api.common.RosterJson;
 import org.vikela.runtime.api.common.SpreadsheetWriter;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Fields;
@@ -58,9 +60,12 @@ final class FleetHandlers {
           "received",
           "opened",
           "urgent_failed_count",
-          "outage_s");
+          "outage_s",
+          "urgent_unseen_count");
 
+  private final DeviceAccess device;
   private final String headquartersId;
+  private final JsonNode rosterConflicts;
   private final long thresholdMicros;
   private final List<VillageStatus> villages;
   private final List<AssignedItem> assignments;
@@ -68,17 +73,18 @@ final class FleetHandlers {
 
   private FleetHandlers(Request request) throws IOException {
     Fields query = request.parseQuery();
-    DeviceAccess device = request.getDevice();
+    device = request.getDevice();
     thresholdMicros =
         query.findMicros("threshold_s").orElse(VillageStatus.DEFAULT_THRESHOLD_MICROS);
     headquartersId =
         device.query(services -> services.fleet().getHeadquarters().enrolment().deviceId());
+    rosterConflicts =
+        device.query(services -> RosterJson.encodeConflicts(services.membership().getRoster()));
     List<VillageStatus> all = VillageStatus.assessVillages(readReports(request), thresholdMicros);
     villages = query.findText("village").map(name -> List.of(selectVillage(all, name))).orElse(all);
     assignments = new ArrayList<>(device.query(services -> services.files().listAssignedItems()));
     assignments.sort(Comparator.comparing(item -> item.fileId() == null ? "" : item.label()));
-    selected =
-        query.findText("assignment").map(name -> selectAssignment(device, name)).orElse(null);
+    selected = query.findText("assignment").map(name -> selectAssignment(name)).orElse(null);
   }
 
   static Response getFleet(Request request) throws IOException {
@@ -101,10 +107,10 @@ final class FleetHandlers {
     int memberCount = device.query(services -> services.membership().listMembers().size());
     request.exchange().heap().reserveBytes(memberCount * HEAP_BYTES_PER_DEVICE);
     List<DeviceReport> reports = new ArrayList<>();
-    for (int index = 0; index < memberCount; index += PAGE_ENTRY_COUNT) {
-      int firstIndex = index;
+    for (int start = 0; start < memberCount; start += PAGE_ENTRY_COUNT) {
+      int offset = start;
       reports.addAll(
-          device.query(services -> services.fleet().listReports(firstIndex, PAGE_ENTRY_COUNT)));
+          device.query(services -> services.fleet().listReports(offset, PAGE_ENTRY_COUNT)));
     }
     return reports;
   }
@@ -121,7 +127,7 @@ final class FleetHandlers {
                     Status.NOT_FOUND, "village '" + name + "' has no device in the roster"));
   }
 
-  private AssignedItem selectAssignment(DeviceAccess device, String name) {
+  private AssignedItem selectAssignment(String name) {
     List<AssignedItem> matches = new ArrayList<>();
     for (AssignedItem item : assignments) {
       if (Names.getComparisonKey(name).equals(Names.getComparisonKey(item.label()))
@@ -170,6 +176,8 @@ final class FleetHandlers {
     json.writeStringField("headquarters", headquartersId);
     json.writeNumberField("threshold_s", thresholdMicros / Micros.SECOND);
     json.writeStringField("csv_path", csvPath);
+    json.writeFieldName("roster_conflicts");
+    json.writeTree(rosterConflicts);
     writeArray(json, "villages", villages.stream().map(FleetJson::encodeVillage));
     writeArray(
         json,
@@ -182,10 +190,25 @@ final class FleetHandlers {
     json.writeArrayFieldStart("devices");
     for (VillageStatus village : villages) {
       for (DeviceReport report : village.getDevices()) {
-        json.writeTree(FleetJson.encodeDevice(report, village, selected));
+        ObjectNode row = FleetJson.encodeDevice(report, village, selected);
+        DeviceReport.Observation latest = report.latest();
+        if (latest != null && !latest.health().gateways().isEmpty()) {
+          GatewayJson.putReports(
+              row.putArray("modems"), latest.health().gateways(), this::findDeviceId);
+        }
+        json.writeTree(row);
       }
     }
     json.writeEndArray();
+  }
+
+  /** Returns the id of a roster index, or the index if this device's roster lacks it. */
+  private String findDeviceId(int index) {
+    return device.query(
+        services -> {
+          Member member = services.membership().findMember(index);
+          return member == null ? "#" + index : member.enrolment().deviceId();
+        });
   }
 
   private static void writeArray(JsonGenerator json, String name, Stream<ObjectNode> elements)

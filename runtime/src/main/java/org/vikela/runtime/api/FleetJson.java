@@ -124,7 +124,8 @@ final class FleetJson {
   private static void putOutbox(ObjectNode json, OutboxSummary outbox) {
     json.put("pending_count", outbox.pendingCount())
         .put("urgent_pending_count", outbox.urgentCount())
-        .put("urgent_failed_count", outbox.failedUrgentCount());
+        .put("urgent_failed_count", outbox.failedUrgentCount())
+        .put("urgent_unseen_count", outbox.unseenCount());
     putSeconds(json, "oldest_pending_s", outbox.pendingCount() == 0 ? null : outbox.oldestMicros());
     putSeconds(json, "receipt_delay_s", outbox.receiptDelayMicros());
   }

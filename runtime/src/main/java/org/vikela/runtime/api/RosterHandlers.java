@@ -6,15 +6,17 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.identity.RosterFile;
 import org.vikela.core.identity.RosterLog;
-import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.api.common.RosterJson;
 import org.vikela.runtime.driver.DeviceAccess;
@@ -44,13 +46,13 @@ final class RosterHandlers {
   }
 
   static Response listEntries(Request request) throws IOException {
-    long afterVersion = request.parseQuery().findInteger("after", 0).orElse(0L);
+    long offset = request.parseQuery().findInteger("after", 0).orElse(0L);
     request.exchange().heap().reserveBytes(PAGE_HEAP_BYTES);
     ObjectNode page = Json.createObject();
     ArrayNode entries = page.putArray("entries");
     request
         .getDevice()
-        .query(services -> readEntries(services.membership().getRoster().getLog(), afterVersion))
+        .query(services -> readEntries(services.membership().getRoster().getLog(), offset))
         .forEach(entries::add);
     return Response.fromJson(Status.OK, page);
   }
@@ -58,82 +60,66 @@ final class RosterHandlers {
   static Response importRoster(Request request) throws IOException {
     RosterLog roster = readRoster(request);
     DeviceAccess device = request.getDevice();
-    try {
-      requireSameEntries(device, roster);
-    } catch (RequestRejectedException e) {
-      if (e.getReason() != RequestRejectedException.Reason.CONFLICT) {
-        throw e;
-      }
-      String outcome = describeRevocations(device, importForkedRevocations(device, roster));
-      throw new RequestRejectedException(e.getReason(), outcome + ", because " + e.getMessage());
-    }
-    boolean complete = false;
-    while (!complete) {
-      complete =
-          device.call(services -> services.membership().importEntries(roster, PAGE_ENTRY_COUNT));
-    }
-    int version = device.query(services -> services.membership().getVersion());
-    return Response.fromJson(Status.OK, Json.createObject().put("version", version));
-  }
-
-  /** A fork's revocation does not cover a replacement handset that only the device knows. */
-  private static String describeRevocations(DeviceAccess device, List<String> deviceIds) {
-    List<String> revokedIds = new ArrayList<>();
-    List<String> enrolledIds = new ArrayList<>();
-    for (String id : new LinkedHashSet<>(deviceIds)) {
-      boolean enrolled =
-          device.query(
-              services -> {
-                Member member = services.membership().findMember(id);
-                return member != null && !member.revoked();
-              });
-      (enrolled ? enrolledIds : revokedIds).add(id);
-    }
-    String outcome =
-        revokedIds.isEmpty()
-            ? "nothing was imported"
-            : "nothing was imported but the revocation of " + String.join(", ", revokedIds);
-    return enrolledIds.isEmpty()
-        ? outcome
-        : outcome
-            + ", and the current handset of "
-            + String.join(", ", enrolledIds)
-            + " is still enrolled";
-  }
-
-  private static void requireSameEntries(DeviceAccess device, RosterLog roster) {
-    for (int version = 1; version <= roster.getVersion(); version += PAGE_ENTRY_COUNT) {
-      int firstVersion = version;
-      device.query(
+    for (int position = 0; position < roster.getEntryCount(); position += PAGE_ENTRY_COUNT) {
+      int firstPosition = position;
+      device.call(
           services -> {
-            services.membership().requireSameEntries(roster, firstVersion, PAGE_ENTRY_COUNT);
+            services.membership().importEntries(roster, firstPosition, PAGE_ENTRY_COUNT);
             return true;
           });
     }
-  }
-
-  /**
-   * Returns the revoked device ids. A revocation whose version the device lacks is skipped, since
-   * peers would store it as an entry of the device's branch.
-   */
-  private static List<String> importForkedRevocations(DeviceAccess device, RosterLog fork) {
-    List<String> deviceIds = new ArrayList<>();
-    for (int version = 1; version <= fork.getVersion(); version++) {
-      RosterEntry entry = fork.getEntry(version);
-      if (entry.getMember().revoked()
-          && device.call(services -> services.membership().importForkedRevocation(entry))) {
-        deviceIds.add(entry.getMember().enrolment().deviceId());
+    ObjectNode result =
+        device.call(
+            services -> {
+              services.membership().finishImport(roster);
+              Roster merged = services.membership().getRoster();
+              return Json.createObject()
+                  .put("version", merged.getVersion())
+                  .put("entry_count", merged.getLog().getEntryCount())
+                  .put("digest", RosterJson.formatDigest(merged))
+                  .set("conflicts", RosterJson.encodeConflicts(merged));
+            });
+    ArrayNode pages = result.putArray("other_pages");
+    int entryCount = result.path("entry_count").asInt();
+    if (entryCount != roster.getEntryCount()) {
+      BitSet uploaded = findPositions(device, roster);
+      for (int offset = uploaded.nextClearBit(0);
+          offset < entryCount;
+          offset = uploaded.nextClearBit(offset + SIGNED_PAGE_ENTRY_COUNT)) {
+        pages.add(offset);
       }
     }
-    return deviceIds;
+    return Response.fromJson(Status.OK, result);
   }
 
-  private static List<byte[]> readEntries(RosterLog log, long afterVersion) {
+  /** Returns the positions that the entries of {@code uploaded} have in the device's log. */
+  private static BitSet findPositions(DeviceAccess device, RosterLog uploaded) {
+    BitSet positions = new BitSet();
+    for (int start = 0; start < uploaded.getEntryCount(); start += PAGE_ENTRY_COUNT) {
+      List<RosterEntry> page =
+          IntStream.range(start, Math.min(uploaded.getEntryCount(), start + PAGE_ENTRY_COUNT))
+              .mapToObj(uploaded::readEntry)
+              .collect(Collectors.toList());
+      int[] found =
+          device.query(
+              services -> {
+                Roster roster = services.membership().getRoster();
+                return page.stream()
+                    .mapToInt(
+                        entry -> roster.findPosition(entry.getMember().index(), entry.getId()))
+                    .toArray();
+              });
+      Arrays.stream(found).filter(position -> position >= 0).forEach(positions::set);
+    }
+    return positions;
+  }
+
+  private static List<byte[]> readEntries(RosterLog log, long offset) {
     List<byte[]> entries = new ArrayList<>();
-    for (long version = afterVersion;
-        version < log.getVersion() && entries.size() < SIGNED_PAGE_ENTRY_COUNT;
-        version++) {
-      entries.add(log.getEntry((int) version + 1).getEncoded());
+    for (long position = offset;
+        position < log.getEntryCount() && entries.size() < SIGNED_PAGE_ENTRY_COUNT;
+        position++) {
+      entries.add(log.readEntry((int) position).getEncoded());
     }
     return entries;
   }
@@ -164,32 +150,22 @@ final class RosterHandlers {
         device.query(services -> services.membership().getSettings().retentionSeconds());
     json.writeObjectField("retention_s", retentionSeconds == 0 ? null : retentionSeconds);
     json.writeArrayFieldStart("devices");
-    int writtenCount = 0;
-    JsonNode page;
-    do {
-      page = readPage(device, writtenCount);
-      for (JsonNode entry : page) {
+    int memberCount = device.query(services -> services.membership().listMembers().size());
+    for (int offset = 0; offset < memberCount; offset += PAGE_ENTRY_COUNT) {
+      for (JsonNode entry : readPage(device, offset)) {
         json.writeTree(entry);
       }
-      writtenCount += page.size();
-    } while (page.size() == PAGE_ENTRY_COUNT);
+    }
     json.writeEndArray();
   }
 
-  private static JsonNode readPage(DeviceAccess device, int firstIndex) {
+  private static JsonNode readPage(DeviceAccess device, int offset) {
     return device.query(
         services -> {
           Roster roster = services.membership().getRoster();
           List<Member> members = roster.getMembers();
-          int endIndex = Math.min(members.size(), firstIndex + PAGE_ENTRY_COUNT);
-          List<Member> page =
-              new ArrayList<>(members.subList(Math.min(firstIndex, endIndex), endIndex));
-          if (page.size() < PAGE_ENTRY_COUNT) {
-            services.membership().listDetachedMembers().stream()
-                .skip(Math.max(0, firstIndex - members.size()))
-                .limit(PAGE_ENTRY_COUNT - page.size())
-                .forEach(page::add);
-          }
+          int end = Math.min(members.size(), offset + PAGE_ENTRY_COUNT);
+          List<Member> page = members.subList(Math.min(offset, end), end);
           return RosterJson.encodeEntries(roster, page).path("devices");
         });
   }

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.vikela.core.Services;
+import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.routing.Trips;
+import org.vikela.runtime.api.common.RosterJson;
 import org.vikela.runtime.http.Fields;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
@@ -17,8 +20,7 @@ final class TripHandlers {
   private TripHandlers() {}
 
   static Response listTrips(Request request) {
-    return Response.fromJson(
-        Status.OK, request.getDevice().query(services -> encodeTrips(services.trips())));
+    return Response.fromJson(Status.OK, request.getDevice().query(TripHandlers::encodeTrips));
   }
 
   static Response declareTrip(Request request) throws IOException {
@@ -41,18 +43,23 @@ final class TripHandlers {
             .call(
                 services -> {
                   change.accept(services.trips());
-                  return encodeTrips(services.trips());
+                  return encodeTrips(services);
                 }));
   }
 
-  private static ObjectNode encodeTrips(Trips trips) {
+  private static ObjectNode encodeTrips(Services services) {
     ObjectNode json = Json.createObject();
     ArrayNode array = json.putArray("trips");
-    for (Trips.DeclaredTrip trip : trips.listTrips()) {
-      array
-          .addObject()
-          .put("village", trip.village())
-          .put("departure_in_s", trip.leadMicros() / Micros.SECOND);
+    for (Trips.DeclaredTrip trip : services.trips().listTrips()) {
+      ObjectNode fields =
+          array
+              .addObject()
+              .put("village", trip.village())
+              .put("departure_in_s", trip.leadMicros() / Micros.SECOND);
+      Member relay = services.advisor().findRelayToPass(trip);
+      if (relay != null) {
+        fields.set("relay", RosterJson.encodeMember(relay));
+      }
     }
     return json;
   }

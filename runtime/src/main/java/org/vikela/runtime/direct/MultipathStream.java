@@ -74,12 +74,12 @@ final class MultipathStream implements ByteStream {
     startThreads(paths.getLast());
   }
 
-  /** Queues {@code segment} ahead of the stream's data. It is lost if its path fails. */
+  /**
+   * Queues a control segment on the oldest path, and it is lost if that fails. The newest path may
+   * belong to a group that one end has just left.
+   */
   synchronized void sendSegment(Segment segment) {
-    if (!paths.isEmpty()) {
-      paths.getLast().queue().addFirst(segment);
-      notifyAll();
-    }
+    queueAheadOfData(paths.peekFirst(), segment);
   }
 
   @Override
@@ -139,7 +139,15 @@ final class MultipathStream implements ByteStream {
 
   private void sendAcknowledgement() {
     reportedConsumedOffset = consumedOffset;
-    sendSegment(Segment.encodeOffset(Segment.ACKNOWLEDGEMENT, consumedOffset));
+    queueAheadOfData(
+        paths.peekLast(), Segment.encodeOffset(Segment.ACKNOWLEDGEMENT, consumedOffset));
+  }
+
+  private synchronized void queueAheadOfData(@Nullable Path path, Segment segment) {
+    if (path != null) {
+      path.queue().addFirst(segment);
+      notifyAll();
+    }
   }
 
   private void activateLastPath() {

@@ -19,6 +19,7 @@ public final class EnrolmentProtocol {
   private static final int VERSION = 1;
   private static final String CLIENT_ID = "vikela enrolment 1 client";
   private static final String SERVER_ID = "vikela enrolment 1 server";
+  private static final boolean READS_COMPRESSED_NOTES = true;
   private static final String OFFER_PURPOSE = "vikela enrolment offer";
 
   /** A saved {@code roster} that enrols {@code deviceId}. */
@@ -68,7 +69,10 @@ public final class EnrolmentProtocol {
     if (!keys.verify(OFFER_PURPOSE, bindKeys(exchange, keys), offer.readBytes())) {
       throw new MalformedDataException("the signature of the offered keys is invalid");
     }
-    Admission admission = program.admitDevice(code, keys);
+    // The offer of release 0.5.0 ends with its signature.
+    boolean readsCompressedNotes = offer.hasRemaining() && offer.readBoolean();
+    Admission admission =
+        program.admitDevice(code, keys.withReadsCompressedNotes(readsCompressedNotes));
     channel.sendMessage(new ByteWriter().writeString(admission.deviceId()));
     channel.sendContent(admission.roster());
     return admission.deviceId();
@@ -96,7 +100,10 @@ public final class EnrolmentProtocol {
     PublicKeys programKeys = PublicKeys.read(channel.receiveMessage());
     PrivateKeys keys = pending.getOrCreateKeys(programKeys, code.getSelector());
     byte[] signature = keys.sign(OFFER_PURPOSE, bindKeys(exchange, keys.getPublicKeys()));
-    channel.sendMessage(encodeKeys(keys.getPublicKeys()).writeBytes(signature));
+    channel.sendMessage(
+        encodeKeys(keys.getPublicKeys())
+            .writeBytes(signature)
+            .writeBoolean(READS_COMPRESSED_NOTES));
     String deviceId = channel.receiveMessage().readString();
     return pending.completeEnrolment(
         programKeys, code.getSelector(), deviceId, channel.receiveContent());

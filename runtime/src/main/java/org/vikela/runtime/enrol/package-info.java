@@ -1,4 +1,4 @@
-/** Enrolment with a one-time code: the protocol and its client. See docs/enrolment.md. */
+/** Enrolment with a one-time code: the protocol and its client. See journal/enrolment.md. */
 @NullMarked
 package org.vikela.runtime.enrol;
 

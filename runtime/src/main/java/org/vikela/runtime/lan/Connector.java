@@ -1,7 +1,9 @@
 package org.vikela.runtime.lan;
 
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -18,16 +20,17 @@ import org.vikela.runtime.radio.LinkTable;
 
 /**
  * Turns TCP connections into links. The caller sends a preamble with both radio addresses, and the
- * callee answers with one byte or closes. A radio that cannot connect, as to a peer behind a
- * firewall, asks that peer to call back, so a device can dial whatever it hears.
+ * callee answers with one byte or closes. The caller's link opens without that answer, which saves
+ * a round trip, and keeps a stopped peer, whose kernel still accepts, from delaying other dials. A
+ * radio that cannot connect, as to a peer behind a firewall, asks that peer to call back, so a
+ * device can dial whatever it hears.
  *
  * <p>The preamble is {@code VKL2}, the callee's address, the caller's, and a byte of flags: 1 for a
- * callback, and 2 for a link over an {@link Uplink}. Of two crossing dials, the lower address wins.
+ * callback, and 2 for a link over one of the {@link LegacyUplinks}. Of two crossing dials, the
+ * lower address wins.
  */
-final class Connector implements AutoCloseable {
+final class Connector {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
-  private static final int MAGIC = 0x564b4c32;
-  private static final int ACCEPTED = 1;
 
   private static final int CALLBACK_FLAG = 1;
   private static final int UPLINK_FLAG = 2;
@@ -35,25 +38,29 @@ final class Connector implements AutoCloseable {
   /** A link, and one that is closing or lost a crossing dial. */
   private static final int CONNECTIONS_PER_PEER = 2;
 
-  private final ServerSocket serverSocket;
   private final RadioContext context;
   private final LinkTable links;
 
+  private final LegacyUplinks uplinks;
   private final Semaphore incomingPermits;
 
-  /** Each of up to {@code maxUplinks} has a control connection and a link of its own. */
-  Connector(ServerSocket serverSocket, RadioContext context, LinkTable links, int maxUplinks) {
+  Connector(RadioContext context, LinkTable links, LegacyUplinks uplinks) {
     incomingPermits =
         new Semaphore(
-            maxUplinks + CONNECTIONS_PER_PEER * (maxUplinks + context.profile().link().maxLinks()));
-    this.serverSocket = serverSocket;
+            CONNECTIONS_PER_PEER * (LegacyUplinks.MAX_SITES + context.profile().link().maxLinks()));
     this.context = context;
     this.links = links;
+    this.uplinks = uplinks;
   }
 
-  /** Accepts links, and passes control connections to {@code uplinks}. */
-  void startAccepting(Uplinks uplinks) {
-    DaemonThreads.startThread("link-acceptor", () -> runAcceptor(uplinks));
+  /** Accepts links until {@code serverSocket} is closed. */
+  void startAccepting(ServerSocket serverSocket) {
+    DaemonThreads.startThread("link-acceptor", () -> runAcceptor(serverSocket));
+  }
+
+  /** Serves a connection whose {@code preamble} has been read. */
+  void acceptLink(Socket socket, byte[] preamble) {
+    servePeer(socket, () -> runCallee(socket, new ByteArrayInputStream(preamble)));
   }
 
   /** Dials {@code address} by {@code route}, which is null if it was never heard. */
@@ -68,11 +75,6 @@ final class Connector implements AutoCloseable {
   void callBack(DialRoute route, int address) {
     Socket socket = new Socket();
     servePeer(socket, () -> runCaller(address, route, socket, false));
-  }
-
-  @Override
-  public void close() {
-    IOUtils.closeQuietly(serverSocket);
   }
 
   private void runDial(int address, @Nullable DialRoute route, Socket socket) {
@@ -100,38 +102,39 @@ final class Connector implements AutoCloseable {
       throws IOException {
     route.connectSocket(socket);
     socket.setTcpNoDelay(true);
-    ByteBuffer preamble = ByteBuffer.allocate(3 * Integer.BYTES + 1);
+    ByteBuffer preamble = ByteBuffer.allocate(LanRadio.PREAMBLE_BYTES);
     preamble
-        .putInt(MAGIC)
+        .putInt(LanRadio.LINK_MAGIC)
         .putInt(address)
         .putInt(context.address())
-        .put((byte) ((initiator ? 0 : CALLBACK_FLAG) | (route.isUplink() ? UPLINK_FLAG : 0)));
-    socket.getOutputStream().write(preamble.array());
-    if (socket.getInputStream().read() == ACCEPTED) {
-      runLink(addLink(address, new SocketStream(socket, route.isUplink()), initiator), initiator);
+        .put((byte) (initiator ? 0 : CALLBACK_FLAG));
+    FrameLink link = addLink(address, SocketStream.ofCaller(socket), initiator);
+    try {
+      if (link != null) {
+        socket.getOutputStream().write(preamble.array());
+      }
+    } finally {
+      // The link has ended this radio's dial, so the device must hear of it even if it broke.
+      runLink(link, initiator);
     }
   }
 
-  private void runAcceptor(Uplinks uplinks) {
+  private void runAcceptor(ServerSocket serverSocket) {
     while (!serverSocket.isClosed()) {
       try {
         Socket socket = serverSocket.accept();
-        servePeer(socket, () -> runCallee(socket, uplinks));
+        servePeer(socket, () -> runCallee(socket, socket.getInputStream()));
       } catch (IOException e) {
         LOG.debug("Accepting a connection failed: {}", e.getMessage());
       }
     }
   }
 
-  private void runCallee(Socket socket, Uplinks uplinks) throws IOException {
+  private void runCallee(Socket socket, InputStream preambleInput) throws IOException {
     socket.setTcpNoDelay(true);
-    socket.setSoTimeout(Uplink.TIMEOUT_MILLIS);
-    DataInputStream preamble = new DataInputStream(socket.getInputStream());
-    int magic = preamble.readInt();
-    if (magic == Uplinks.MAGIC) {
-      uplinks.serveClient(socket);
-    }
-    if (magic != MAGIC || preamble.readInt() != context.address()) {
+    socket.setSoTimeout(LanRoute.PREAMBLE_TIMEOUT_MILLIS);
+    DataInputStream preamble = new DataInputStream(preambleInput);
+    if (preamble.readInt() != LanRadio.LINK_MAGIC || preamble.readInt() != context.address()) {
       return;
     }
     int address = preamble.readInt();
@@ -142,10 +145,10 @@ final class Connector implements AutoCloseable {
       // Only an accepted uplink is exempt from the link limit.
       return;
     }
-    FrameLink link = addLink(address, new SocketStream(socket, uplink), callback);
+    FrameLink link = addLink(address, SocketStream.ofCallee(socket, uplink), callback);
     try {
       if (link != null) {
-        socket.getOutputStream().write(ACCEPTED);
+        socket.getOutputStream().write(SocketStream.ACCEPTED);
       }
     } finally {
       // The link may have ended this radio's dial, so the device must hear of it even if it broke.

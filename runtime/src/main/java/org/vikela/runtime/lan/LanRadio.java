@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Path;
+import java.net.Socket;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.RadioCommand;
 import org.vikela.core.platform.RadioEvent;
@@ -22,6 +23,11 @@ import org.vikela.runtime.radio.LinkTable;
 
 /** A radio on an IP network: adverts over UDP, and links over TCP. It has no Wi-Fi groups. */
 public final class LanRadio implements Radio, AutoCloseable {
+  /** The first four bytes of a link's connection: {@code VKL2}. */
+  public static final int LINK_MAGIC = 0x564b4c32;
+
+  /** What a caller sends before it waits for the answer; see {@link Connector}. */
+  public static final int PREAMBLE_BYTES = 3 * Integer.BYTES + 1;
 
   private final AddressBook addressBook = new AddressBook();
   private final EnergyBudget energy;
@@ -29,7 +35,8 @@ public final class LanRadio implements Radio, AutoCloseable {
   private final AdvertSocket adverts;
   private final LinkTable links;
   private final Connector connector;
-  private final Uplinks uplinks;
+  private final LegacyUplinks uplinks;
+  private final @Nullable ServerSocket serverSocket;
   private final SocketRouter router;
   private final int port;
   private volatile Consumer<List<RadioEvent>> listener = events -> {};
@@ -38,7 +45,7 @@ public final class LanRadio implements Radio, AutoCloseable {
       LanSettings settings,
       RadioProfile profile,
       SocketRouter router,
-      ServerSocket tcp,
+      @Nullable ServerSocket tcp,
       DatagramSocket udp) {
     long originNanos = System.nanoTime();
     LongSupplier clock = () -> TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - originNanos);
@@ -60,10 +67,11 @@ public final class LanRadio implements Radio, AutoCloseable {
                 profile.link().lossTimeoutMicros(),
                 energy,
                 context.listener()));
-    connector = new Connector(tcp, context, links, Uplinks.MAX_UPLINKS + settings.uplinks().size());
-    uplinks = new Uplinks(settings, context, links, connector::callBack);
+    uplinks = new LegacyUplinks(context, links);
+    connector = new Connector(context, links, uplinks);
+    serverSocket = tcp;
     this.router = router;
-    port = tcp.getLocalPort();
+    port = udp.getLocalPort();
   }
 
   /** Binds one port for both UDP and TCP; port 0 selects a free one. */
@@ -83,6 +91,14 @@ public final class LanRadio implements Radio, AutoCloseable {
   }
 
   /**
+   * Creates a radio whose caller listens on the TCP port of {@code udp}; see {@link #acceptLink}.
+   */
+  public static LanRadio createWithoutAcceptor(
+      LanSettings settings, RadioProfile profile, DatagramSocket udp) {
+    return new LanRadio(settings, profile, SocketRouter.SYSTEM, null, udp);
+  }
+
+  /**
    * Returns the LAN's profile with a handset's scan windows, and {@code joules} for each period.
    */
   public static RadioProfile createBatteryProfile(double joules) {
@@ -92,9 +108,17 @@ public final class LanRadio implements Radio, AutoCloseable {
         lan.advert(), RadioProfile.ANDROID.scan(), lan.cpu(), lan.link(), null, budget);
   }
 
-  /** Keeps the modelled battery in {@code file}, so that a restart does not charge it. */
-  public void persistBattery(Path file) {
-    energy.persistTo(file);
+  public EnergyBudget getEnergy() {
+    return energy;
+  }
+
+  public LegacyUplinks getLegacyUplinks() {
+    return uplinks;
+  }
+
+  /** Takes over a blocking connection, whose {@code preamble} has been read. Never blocks. */
+  public void acceptLink(Socket socket, byte[] preamble) {
+    connector.acceptLink(socket, preamble);
   }
 
   public int getPort() {
@@ -106,8 +130,9 @@ public final class LanRadio implements Radio, AutoCloseable {
     listener = eventListener;
     resolver.startThreads();
     adverts.startThreads((source, address) -> connector.callBack(createLanRoute(source), address));
-    connector.startAccepting(uplinks);
-    uplinks.startThreads();
+    if (serverSocket != null) {
+      connector.startAccepting(serverSocket);
+    }
   }
 
   @Override
@@ -144,8 +169,7 @@ public final class LanRadio implements Radio, AutoCloseable {
   public void close() {
     resolver.close();
     adverts.close();
-    uplinks.close();
-    connector.close();
+    IOUtils.closeQuietly(serverSocket);
     links.close();
     energy.saveUsage();
   }

@@ -11,7 +11,7 @@ record LanRoute(InetSocketAddress source, SocketRouter router, AdvertSocket adve
   /** Covers one retransmission of the SYN. */
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-  private static final int PREAMBLE_TIMEOUT_MILLIS = 3_000;
+  static final int PREAMBLE_TIMEOUT_MILLIS = 3_000;
   private static final long CALLBACK_TIMEOUT_MICROS = Micros.SECOND;
 
   @Override

@@ -12,13 +12,9 @@ import java.util.regex.Pattern;
  *
  * @param address the UDP and TCP address. Adverts are broadcast only from the wildcard address.
  * @param peers the hosts and ports that get each advert by unicast; names are resolved periodically
- * @param uplinks the hosts and ports of the nodes at other sites to which this one stays connected
  */
 public record LanSettings(
-    InetSocketAddress address,
-    List<InetSocketAddress> peers,
-    List<InetSocketAddress> uplinks,
-    NameService nameService) {
+    InetSocketAddress address, List<InetSocketAddress> peers, NameService nameService) {
   public static final int DEFAULT_PORT = 8471;
 
   private static final int MAX_PORT = 65_535;
@@ -30,7 +26,7 @@ public record LanSettings(
   }
 
   public LanSettings(InetSocketAddress address, List<InetSocketAddress> peers) {
-    this(address, peers, List.of(), InetAddress::getAllByName);
+    this(address, peers, InetAddress::getAllByName);
   }
 
   /**

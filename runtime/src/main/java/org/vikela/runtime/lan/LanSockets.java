@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -28,9 +29,18 @@ public record LanSockets(ServerSocket tcp, DatagramSocket udp) {
 
   /** Binds both to {@code address}. A {@code backlog} of 0 selects the system's default. */
   public static LanSockets bindSockets(InetSocketAddress address, int backlog) throws IOException {
+    return bindSockets(address, backlog, ServerSocket::new);
+  }
+
+  /**
+   * Like {@link #bindSockets(InetSocketAddress, int)}, with unbound sockets from {@code factory}.
+   */
+  public static LanSockets bindSockets(
+      InetSocketAddress address, int backlog, IOSupplier<ServerSocket> factory) throws IOException {
     for (int attempt = 1; ; attempt++) {
-      ServerSocket tcp = new ServerSocket(address.getPort(), backlog, address.getAddress());
+      ServerSocket tcp = factory.get();
       try {
+        tcp.bind(address, backlog);
         return new LanSockets(tcp, new DatagramSocket(tcp.getLocalPort(), address.getAddress()));
       } catch (BindException e) {
         tcp.close();

@@ -19,9 +19,9 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.runtime.driver.DeviceAccess;
 
 /**
- * Publishes each {@link Notice} once in a generation, across restarts of the process. The cursor is
- * saved after publishing, so a crash in between repeats a notice and never loses one. Not
- * thread-safe.
+ * Publishes each {@link Notice} but a reminder once in a generation, across restarts of the
+ * process. The cursor is saved after publishing, so a crash in between repeats a notice and never
+ * loses one. Not thread-safe.
  */
 public final class NoticeFeed {
   /** A note becomes overdue with no commit. */
@@ -37,6 +37,7 @@ public final class NoticeFeed {
       new InboxFilter(null, Priority.URGENT, false, null, null, null, null, true);
 
   private final NoticeCursor cursor;
+  private final StatusNotices statuses;
   private final Consumer<Notice> listener;
   private long nextOverdueCheckMicros = Long.MIN_VALUE;
   private int unsavedEntryCount;
@@ -50,6 +51,7 @@ public final class NoticeFeed {
    */
   public NoticeFeed(Path cursorFile, long generation, Consumer<Notice> listener) {
     cursor = new NoticeCursor(cursorFile, generation);
+    statuses = new StatusNotices(cursor);
     this.listener = listener;
   }
 
@@ -60,7 +62,14 @@ public final class NoticeFeed {
     try {
       if (overdueCheckDue) {
         nextOverdueCheckMicros = nowMicros + OVERDUE_CHECK_MICROS;
-        queryUnlocked(device, services -> collectOverdue(services.messages(), notices));
+        queryUnlocked(
+            device,
+            services -> {
+              collectOverdue(services.messages(), notices);
+              statuses.collectReminder(services.messages(), nowMicros, notices);
+              statuses.collectOutcomes(services.messages(), notices);
+              statuses.collectFollowUps(services, notices);
+            });
       }
       if (committed || overdueCheckDue) {
         queryUnlocked(

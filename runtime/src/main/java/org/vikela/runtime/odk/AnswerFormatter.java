@@ -47,7 +47,18 @@ record AnswerFormatter(
           "phonenumber",
           "devicephonenum",
           "username",
+          "start_geopoint",
+          "startgeopoint",
+          "start-geopoint",
           "email");
+
+  /**
+   * What Collect writes under any name: a time in milliseconds, its install id, an id or a log's
+   * name.
+   */
+  private static final Pattern METADATA_VALUE =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\dT\\d\\d:\\d\\d:\\d\\d\\.\\d{3}(Z|[+-][\\d:]+)|(collect|uuid):\\S+|audit\\.csv");
 
   /** Lists the answered questions in the submission's order, without its metadata. */
   List<Answers.Item> listItems() {
@@ -110,7 +121,8 @@ record AnswerFormatter(
                 insertOutputs(formatValue(control, rawValue), element, path),
                 rawValue,
                 depth,
-                !label.isPresent() && METADATA_NAMES.contains(element.getLocalName())));
+                isMetadata(element.getLocalName(), rawValue, label.isPresent()),
+                path));
       }
     } else if (!path.equals("/meta")) {
       // A form's group with no label only arranges its questions on the screen.
@@ -123,6 +135,13 @@ record AnswerFormatter(
       items.addAll(members);
     }
     return items;
+  }
+
+  private static boolean isMetadata(String name, String rawValue, boolean labelled) {
+    return name.equals(Submission.PRIORITY_FIELD)
+        || name.equals(Submission.DESTINATION_FIELD)
+        || (!labelled
+            && (METADATA_NAMES.contains(name) || METADATA_VALUE.matcher(rawValue).matches()));
   }
 
   /** XLSForm converters move the label of a table-list group to a note inside it. */

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.app.OdkHeader;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.runtime.driver.DeviceAccess;
@@ -28,7 +30,8 @@ public final class AnswerReader {
           "Only the holder of the form's private key can read it.",
           null,
           0,
-          false);
+          false,
+          "");
 
   private final DeviceAccess device;
   private final FormCatalog catalog;
@@ -50,16 +53,22 @@ public final class AnswerReader {
    * requests it.
    */
   public Optional<Answers> readAnswers(NoteContent content, @Nullable String language) {
-    return parseSubmission(content).map(root -> readAnswers(root, language));
+    return parseSubmission(content).map(root -> readForms(() -> readAnswers(root, language)));
   }
 
   /** Returns nothing unless {@code content} is a submission of a form that was withdrawn. */
   public Optional<FileInfo.Withdrawal> findWithdrawal(NoteContent content) {
-    return parseSubmission(content)
+    OdkHeader header =
+        NoteContent.isSubmissionType(content.contentType())
+            ? OdkHeader.parseSubmission(content.body())
+            : null;
+    // The header costs a fraction of the document, and most forms are not withdrawn.
+    return Optional.ofNullable(header)
         .flatMap(
-            root ->
+            found ->
                 withdrawalsByContentKey.computeIfAbsent(
-                    FormCatalog.computeContentKey(root), key -> catalog.findWithdrawal(root)));
+                    found.contentKey(), catalog::findWithdrawal))
+        .filter(withdrawal -> parseSubmission(content).isPresent());
   }
 
   /**
@@ -85,12 +94,27 @@ public final class AnswerReader {
 
   /** Returns every text that a form on the device may show in place of a choice's value. */
   public Stream<String> listChoiceTexts() {
-    return listForms().flatMap(form -> getLabels(form).listChoiceTexts());
+    return readForms(() -> listForms().map(this::getLabels).collect(Collectors.toList())).stream()
+        .flatMap(FormLabels::listChoiceTexts);
   }
 
   /** Returns the value and label of every choice that a form takes from a media file. */
   public Stream<Map.Entry<String, String>> listFileChoices() {
-    return listForms().flatMap(this::listFileChoices);
+    return readForms(() -> listForms().flatMap(this::listFileChoices).collect(Collectors.toList()))
+        .stream();
+  }
+
+  /** Runs {@code reader} again, with new lookups, if a file is replaced or lost as it reads. */
+  private <T> T readForms(Supplier<T> reader) {
+    return catalog.retryAfterFileLoss(
+        () -> {
+          try {
+            return reader.get();
+          } catch (RuntimeException e) {
+            formsByIdAndVersion.clear();
+            throw e;
+          }
+        });
   }
 
   private Stream<Map.Entry<String, String>> listFileChoices(NamedFile form) {

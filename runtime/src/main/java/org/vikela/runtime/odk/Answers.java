@@ -20,22 +20,29 @@ public record Answers(
     String instanceName,
     boolean correction,
     List<Item> items) {
+  /** Returns the patient's name, or else {@code instanceName}. */
+  public String findPatient() {
+    return PatientNames.findName(items, instanceName);
+  }
+
   /**
    * An answered question or, with no values, the heading of a group.
    *
    * @param value the answer, with the labels of its choices
    * @param rawValue the answer as it was submitted
    * @param depth the number of headings above it
-   * @param metadata whether the client filled it in, as it does the start time
+   * @param metadata whether the client filled it in, as it does the start time, or it is for Vikela
+   * @param path that of its element below the root; empty for a heading
    */
   public record Item(
       String label,
       @Nullable String value,
       @Nullable String rawValue,
       int depth,
-      boolean metadata) {
+      boolean metadata,
+      String path) {
     static Item createHeading(String label, int depth) {
-      return new Item(label, null, null, depth, false);
+      return new Item(label, null, null, depth, false, "");
     }
   }
 }

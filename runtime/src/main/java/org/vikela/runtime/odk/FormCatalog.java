@@ -233,7 +233,10 @@ final class FormCatalog {
    * Returns the withdrawal of the form that {@code submission} was filled from, if one is known.
    */
   Optional<FileInfo.Withdrawal> findWithdrawal(Element submission) {
-    String contentKey = computeContentKey(submission);
+    return findWithdrawal(computeContentKey(submission));
+  }
+
+  Optional<FileInfo.Withdrawal> findWithdrawal(String contentKey) {
     return device.query(
         services -> Optional.ofNullable(services.files().findWithdrawal(contentKey)));
   }

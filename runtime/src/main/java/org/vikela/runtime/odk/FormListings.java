@@ -10,17 +10,22 @@ import java.util.stream.Stream;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.MediaNames;
+import org.vikela.core.file.model.TitleScope;
 import org.vikela.runtime.odk.FormCatalog.Form;
 
 /** Chooses among the listings of one form file, each of which has its own media. */
 final class FormListings {
   private FormListings() {}
 
-  /** Returns one of {@code forms} for each content. {@code files} are all catalog listings. */
+  /**
+   * Returns one of {@code forms} for each content, and none of a former district. {@code files} are
+   * all catalog listings.
+   */
   static List<Form> selectForms(List<Form> forms, List<NamedFile> files) {
     Map<FileId, List<Form>> formsById = new LinkedHashMap<>();
     for (Form form : forms) {
-      if (!hasWithdrawnCorrection(form, files)) {
+      if (form.file().listing().scope() != TitleScope.OTHER_DISTRICT
+          && !hasWithdrawnCorrection(form, files)) {
         formsById.computeIfAbsent(form.file().info().id(), id -> new ArrayList<>()).add(form);
       }
     }

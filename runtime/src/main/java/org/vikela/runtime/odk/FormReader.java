@@ -63,6 +63,8 @@ final class FormReader extends DefaultHandler {
   private boolean hasModel;
   private boolean hasInstanceId;
   private boolean hasPriorityField;
+  private boolean hasDestinationField;
+  private boolean encrypted;
   private boolean hasAction;
   private String declaredNamespace = "";
   private String formId = "";
@@ -100,6 +102,11 @@ final class FormReader extends DefaultHandler {
     hasAction |=
         path.equals(MODEL_PATH + "/submission") && !getAttribute(attributes, "action").isEmpty();
     hasInstanceId |= path.equals(DATA_PATH + "/meta/instanceID");
+    encrypted |=
+        path.equals(MODEL_PATH + "/submission")
+            && !getAttribute(attributes, "base64RsaPublicKey").isEmpty();
+    hasDestinationField |=
+        path.startsWith(DATA_PATH) && localName.equals(Submission.DESTINATION_FIELD);
     hasPriorityField |= path.startsWith(DATA_PATH) && localName.equals(Submission.PRIORITY_FIELD);
     readEntities(path, attributes);
     readSearchQuestion(localName, attributes);
@@ -208,6 +215,9 @@ final class FormReader extends DefaultHandler {
     }
     if (!hasInstanceId) {
       return "it has no meta/instanceID";
+    }
+    if (encrypted && hasDestinationField) {
+      return "it is encrypted, so a device could not read its " + Submission.DESTINATION_FIELD;
     }
     return hasAction ? "its <submission action> would send filled forms to another server" : null;
   }

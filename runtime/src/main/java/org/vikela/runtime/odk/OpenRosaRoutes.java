@@ -43,7 +43,10 @@ public final class OpenRosaRoutes {
     catalog = new FormCatalog(device);
   }
 
-  /** Returns routes that ask {@code destinationSource} for each submission's destination. */
+  /**
+   * Returns routes that ask {@code destinationSource} for the destination of each submission that
+   * names none.
+   */
   public static List<Route> createRoutes(
       DeviceAccess device, Supplier<Optional<String>> destinationSource) {
     OpenRosaRoutes routes = new OpenRosaRoutes(device, destinationSource);
@@ -135,14 +138,7 @@ public final class OpenRosaRoutes {
         request
             .findHeader("Content-Type")
             .orElseThrow(() -> HttpException.createBadRequest("Content-Type is required"));
-    String destination =
-        destinationSource
-            .get()
-            .orElseThrow(
-                () ->
-                    new HttpException(
-                        Status.SERVICE_UNAVAILABLE,
-                        "no ODK destination is set; select one in Vikela's menu"));
+
     InputStream body =
         request
             .exchange()
@@ -151,9 +147,20 @@ public final class OpenRosaRoutes {
         Submission.parseParts(
             SubmissionParts.parseMultipart(contentType, body), catalog::mayBeUrgent);
     SubmissionLimits.requireWithinLimits(List.of(), submission.parts().listFiles());
+    Optional<String> defaultDestination = destinationSource.get();
+    String destination =
+        submission
+            .findDestination()
+            .orElseGet(
+                () ->
+                    defaultDestination.orElseThrow(
+                        () ->
+                            new HttpException(
+                                Status.SERVICE_UNAVAILABLE,
+                                "no ODK destination is set; select one in Vikela's menu")));
     requireKnownDestination(destination);
     // Earlier submissions go first.
-    QueuedSubmissionSender.drainQueue(device, destination);
+    defaultDestination.ifPresent(id -> QueuedSubmissionSender.drainQueue(device, id));
     OutboxEntry note = device.call(services -> submission.sendTo(services, destination));
     return createEnvelope(
         Status.CREATED,

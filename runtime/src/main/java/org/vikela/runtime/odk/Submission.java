@@ -35,6 +35,7 @@ import org.xml.sax.SAXException;
 /** A filled form, which becomes one note, and the files that one request brought for it. */
 record Submission(String instanceId, Priority priority, SubmissionParts parts) {
   static final String PRIORITY_FIELD = "vikela_priority";
+  static final String DESTINATION_FIELD = "vikela_destination";
 
   /** {@code mayBeUrgent} tests the id and version of the form of an encrypted submission. */
   static Submission parseParts(SubmissionParts parts, BiPredicate<String, String> mayBeUrgent) {
@@ -51,6 +52,24 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   Element parseRoot() {
     return parseDocument(parts.getDocument());
+  }
+
+  /** Returns the id that the form names as its destination. */
+  Optional<String> findDestination() {
+    List<String> ids =
+        Xml.listDescendants(parseRoot(), DESTINATION_FIELD).stream()
+            .map(field -> field.getTextContent().trim())
+            .filter(id -> !id.isEmpty())
+            .distinct()
+            .collect(Collectors.toList());
+    if (ids.size() > 1) {
+      throw HttpException.createBadRequest(
+          "NOT SENT: "
+              + DESTINATION_FIELD
+              + " has several values, and a form has one destination: "
+              + String.join(", ", ids));
+    }
+    return ids.stream().findFirst();
   }
 
   static String getFormId(Element root) {
@@ -92,7 +111,10 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         attemptCount == 0 ? null : messages.findFirstAnswer(createKey(attemptCount - 1));
     OutboxEntry latest = answer == null ? null : findLatestResend(messages, answer.messageId());
     if (answer == null || latest == null) {
-      return messages.send(request.withCorrectedIds(listCorrectedIds(messages)));
+      List<Long> correctedIds = listCorrectedIds(messages);
+      OutboxEntry note = messages.send(request.withCorrectedIds(correctedIds));
+      correctedIds.forEach(originalId -> retractIfRedirected(services, originalId, note));
+      return note;
     } else if (messages.getCorrections().findCorrectionId(latest.messageId()) != null
         && hasFailed(messages, latest, request)) {
       // Collect's retry must not send the old answers after their correction.
@@ -128,6 +150,21 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
             request
                 .withAttachments(listResentFiles(messages, latest))
                 .withReferences(null, latest.messageId()));
+  }
+
+  /** An edit that changes the form's own destination must not leave the first one waiting. */
+  private void retractIfRedirected(Services services, long originalId, OutboxEntry edit) {
+    OutboxEntry original = services.messages().findOutboxEntry(originalId);
+    if (original != null
+        && !original.isRecalled()
+        && !original.destination().revoked()
+        && !Xml.listDescendants(parseRoot(), DESTINATION_FIELD).isEmpty()
+        && !isAddressedTo(services, original, edit.destination().enrolment().deviceId())) {
+      services
+          .messages()
+          .getRecalls()
+          .retractNote(originalId, "→ " + edit.destination().enrolment().name(), "");
+    }
   }
 
   /** Returns the note of the form that this one is an edit of, if this device sent that. */

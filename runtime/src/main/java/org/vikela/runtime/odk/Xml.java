@@ -2,8 +2,6 @@ package org.vikela.runtime.odk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +18,7 @@ import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import org.vikela.core.wire.XmlEvents;
+import org.vikela.core.wire.XmlParserCache;
 import org.vikela.runtime.http.Response;
 import org.vikela.runtime.http.Status;
 import org.w3c.dom.Document;
@@ -36,15 +35,14 @@ public final class Xml {
 
   private static final Pattern FIVE_DIGIT_REFERENCE = Pattern.compile("&#([0-9]{5});");
 
+  private static final XmlParserCache<DocumentBuilder> BUILDERS =
+      new XmlParserCache<>(Xml::createBuilder);
+
   private Xml() {}
 
   public static Element parseRoot(byte[] document) throws SAXException {
     XmlEvents.parseEvents(document, new DefaultHandler());
-    try {
-      return createBuilder().parse(new ByteArrayInputStream(document)).getDocumentElement();
-    } catch (IOException invalidEncoding) {
-      throw new SAXException(invalidEncoding);
-    }
+    return BUILDERS.useParser(document, DocumentBuilder::parse).getDocumentElement();
   }
 
   static Stream<Element> listChildren(Element parent) {

@@ -18,6 +18,11 @@ public interface ByteStream extends Closeable {
 
   Bearer getBearer();
 
+  /** Returns false while the peer may still refuse the link. */
+  default boolean isAccepted() {
+    return true;
+  }
+
   /** Returns whether the stream joins two sites. */
   default boolean isUplink() {
     return false;

@@ -64,7 +64,8 @@ public final class CombinedTransport implements Transport {
     } else if (command instanceof RadioCommand.Send send) {
       forwardCommand(
           send.linkId(),
-          linkId -> new RadioCommand.Send(linkId, send.frames(), send.reportCompletion()));
+          linkId ->
+              new RadioCommand.Send(linkId, send.frames(), send.reportCompletion(), send.urgent()));
     } else if (command instanceof RadioCommand.Close close) {
       forwardCommand(close.linkId(), RadioCommand.Close::new);
     } else if (command instanceof RadioCommand.JoinGroup join) {

@@ -25,6 +25,7 @@ public final class EnergyBudget {
   private double linkWatts;
   private double groupWatts;
   private long awakeUntilMicros;
+  private long uplinkTrafficMicros = Long.MIN_VALUE;
   private @Nullable BatteryFile file;
   private long clockOffsetMicros;
   private double savedJoules;
@@ -109,6 +110,23 @@ public final class EnergyBudget {
       awakeUntilMicros = nowMicros + profile.cpu().wakeMicros();
       spentJoules += profile.cpu().wakeJoules();
     }
+  }
+
+  /**
+   * Charges for bytes that move on an uplink now: the modem's wake after its tail, or else the time
+   * since the previous ones, up to a round trip.
+   */
+  public synchronized void chargeUplinkTraffic() {
+    chargeElapsedTime();
+    RadioProfile.Uplink modem = profile.uplink();
+    long nowMicros = clock.getAsLong();
+    spentJoules +=
+        nowMicros - modem.tailMicros() > uplinkTrafficMicros
+            ? modem.wakeJoules()
+            : modem.activeWatts()
+                * Math.min(nowMicros - uplinkTrafficMicros, modem.roundTripMicros())
+                / Micros.SECOND;
+    uplinkTrafficMicros = nowMicros;
   }
 
   public synchronized void chargeJoin() {

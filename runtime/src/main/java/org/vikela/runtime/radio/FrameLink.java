@@ -34,6 +34,13 @@ public final class FrameLink {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final int HEARTBEATS_PER_TIMEOUT = 5;
   private static final int BUFFER_BYTES = 16 << 10;
+
+  /**
+   * Bounds one step's bytes of frames below this size. Those can hold a note in each few hundred
+   * bytes, and a step blocks the device; larger frames are file chunks, which cost far less a byte.
+   */
+  private static final int MAX_SMALL_FRAME_BYTES = 128 << 10;
+
   private static final byte[] NO_FRAME = {};
 
   /** Limits acknowledgements within a frame; each wakes a thread at both ends. */
@@ -81,6 +88,10 @@ public final class FrameLink {
   /** Returns whether the link counts towards {@link LinkContext#maxLinks}. */
   boolean occupiesLink() {
     return stream.getBearer() == Bearer.BASE && !stream.isUplink();
+  }
+
+  boolean isAccepted() {
+    return stream.isAccepted();
   }
 
   long getProgressMicros() {
@@ -138,15 +149,19 @@ public final class FrameLink {
     List<RadioEvent> events = new ArrayList<>();
     List<byte[]> frames = new ArrayList<>();
     int byteCount = 0;
+    int smallFrameBytes = 0;
     try {
       do {
         acknowledgeBytes(input.readLong(), events);
         byte[] frame = readFrame(input, events);
         byteCount += HEADER_BYTES + frame.length;
+        smallFrameBytes += frame.length < MAX_SMALL_FRAME_BYTES ? frame.length : 0;
         if (frame.length > 0) {
           frames.add(frame);
         }
-      } while (byteCount < Frame.MAX_UNICAST_BYTES && hasWholeRecord(input));
+      } while (byteCount < Frame.MAX_UNICAST_BYTES
+          && smallFrameBytes < MAX_SMALL_FRAME_BYTES
+          && hasWholeRecord(input));
     } finally {
       if (!frames.isEmpty()) {
         context.energy().chargeTransfer(byteCount, stream.getBearer());
@@ -267,7 +282,7 @@ public final class FrameLink {
     return queuedFrames.poll();
   }
 
-  private synchronized void closeStream() {
+  synchronized void closeStream() {
     closed = true;
     IOUtils.closeQuietly(stream);
     notifyAll();

@@ -1,6 +1,7 @@
 package org.vikela.runtime.radio;
 
 import java.io.Closeable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +64,9 @@ public final class LinkTable implements AutoCloseable {
       ByteStream stream,
       boolean initiator,
       boolean ownDialWins) {
+    if (!initiator && !ownDialWins) {
+      closeUnacceptedLink(address);
+    }
     Dial dial = dialsByAddress.get(address);
     boolean superseded = initiator ? dial == null : dial != null && ownDialWins;
     if (closed
@@ -131,6 +135,16 @@ public final class LinkTable implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     abortAll();
+  }
+
+  /** The peer's dial has crossed that of such a link, which the peer therefore refuses. */
+  private void closeUnacceptedLink(int address) {
+    for (FrameLink link : new ArrayList<>(linksById.values())) {
+      if (link.getAddress() == address && !link.isAccepted()) {
+        linksById.remove(link.getId());
+        link.closeStream();
+      }
+    }
   }
 
   private long countFreeLinks() {

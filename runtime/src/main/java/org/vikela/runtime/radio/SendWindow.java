@@ -9,7 +9,7 @@ import java.util.Deque;
  * acknowledged all but what the link moves in one round trip: the link stays busy, and its queue
  * stays short. Thread-safe.
  */
-final class SendWindow {
+public final class SendWindow {
   /** The byte offsets of a send, and the time and acknowledged offset when it was queued. */
   private record Send(
       long startOffset, long endOffset, long queuedMicros, long acknowledgedAtStart) {}
@@ -19,7 +19,7 @@ final class SendWindow {
   private long acknowledgedBytes;
   private long minRoundTripMicros = Long.MAX_VALUE;
 
-  synchronized void addSend(long byteCount, boolean reportCompletion, long nowMicros) {
+  public synchronized void addSend(long byteCount, boolean reportCompletion, long nowMicros) {
     if (reportCompletion) {
       pendingSends.add(
           new Send(queuedBytes, queuedBytes + byteCount, nowMicros, acknowledgedBytes));
@@ -33,7 +33,7 @@ final class SendWindow {
   }
 
   /** Records that the peer has {@code totalBytes}, and returns how many sends that completes. */
-  synchronized int acknowledgeBytes(long totalBytes, long nowMicros) {
+  public synchronized int acknowledgeBytes(long totalBytes, long nowMicros) {
     acknowledgedBytes = totalBytes;
     int completedCount = 0;
     for (Send send = pendingSends.peek(); send != null; send = pendingSends.peek()) {

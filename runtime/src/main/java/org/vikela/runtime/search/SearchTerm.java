@@ -1,11 +1,13 @@
 package org.vikela.runtime.search;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.runtime.http.HttpException;
 
 /** A word, number or code of a query. A text matches the query if it has every term. */
@@ -22,15 +24,21 @@ public final class SearchTerm {
   private static final int MAX_DIGIT_GROUPS = 7;
 
   private final String tokens;
+  private final String[] parts;
   private final String joinedTokens;
+  private final boolean isNumber;
+  private final List<String> spellingInitials;
   private final Optional<String> spellingKey;
   private final List<PhoneNumber> phoneNumbers = new ArrayList<>();
 
-  private SearchTerm(String tokens) {
+  /** {@code tokens} is not empty. */
+  public SearchTerm(String tokens) {
     this.tokens = tokens;
+    parts = tokens.split(" ", -1);
     joinedTokens = tokens.replace(" ", "");
-    spellingKey =
-        tokens.contains(" ") ? Optional.empty() : Spelling.listKeys(tokens).stream().findFirst();
+    spellingKey = tokens.contains(" ") ? Optional.empty() : Spelling.findKey(tokens);
+    spellingInitials = spellingKey.map(Spelling::listInitials).orElse(List.of());
+    isNumber = joinedTokens.chars().allMatch(Character::isDigit);
   }
 
   /** Returns the terms of the parameter {@code q}, or refuses a long one with 400. */
@@ -78,20 +86,71 @@ public final class SearchTerm {
   }
 
   /**
-   * A text that has this term contains one of these once its spaces are removed, or has a word with
-   * {@link #findSpellingKey}.
+   * Returns the terms under which a text must be indexed: its tokens, and each run of numbers
+   * joined. Without those, a note with many small numbers could have any phone number.
    */
-  public Stream<String> listSubstrings() {
-    List<String> substrings =
-        Stream.concat(Stream.of(joinedTokens), phoneNumbers.stream().map(PhoneNumber::commonDigits))
-            .distinct()
-            .collect(Collectors.toList());
-    return substrings.stream()
-        .filter(text -> substrings.stream().filter(text::contains).count() == 1);
+  public static Set<String> listIndexTerms(String textTokens) {
+    Set<String> terms = new HashSet<>();
+    StringBuilder digits = new StringBuilder();
+    for (String token : (textTokens + " ").split(" ", -1)) {
+      terms.add(token);
+      if (!token.isEmpty() && Character.isDigit(token.charAt(0))) {
+        digits.append(token);
+      } else if (digits.length() > 0) {
+        terms.add(digits.toString());
+        digits.setLength(0);
+      }
+    }
+    terms.remove("");
+    return terms;
   }
 
-  public Optional<String> findSpellingKey() {
-    return spellingKey;
+  /**
+   * Returns a mask of at least the entries of {@code page} whose text {@link #isFoundIn} accepts.
+   */
+  public long selectEntries(TermPage page) {
+    long entries = selectEntriesWithTokens(page);
+    if (joinedTokens.length() >= MIN_JOINED_LENGTH) {
+      entries |= isNumber ? page.findContaining(joinedTokens) : selectEntriesAcrossTokens(page);
+    }
+    for (String initial : spellingInitials) {
+      entries |=
+          page.findWithPrefix(
+              initial, word -> Spelling.hasVariant(word, spellingKey.get(), tokens.length()));
+    }
+    for (PhoneNumber number : phoneNumbers) {
+      entries |= page.findContaining(number.commonDigits());
+    }
+    return entries;
+  }
+
+  /** Returns a mask of at least the entries of {@code page} that contain this term's tokens. */
+  public long selectEntriesWithTokens(TermPage page) {
+    long entries = -1;
+    for (int index = 1; index < parts.length && entries != 0; index++) {
+      entries &=
+          index < parts.length - 1
+              ? page.findEqual(parts[index])
+              : page.findWithPrefix(parts[index], word -> true);
+    }
+    return entries == 0 ? 0 : entries & page.findContaining(isNumber ? joinedTokens : parts[0]);
+  }
+
+  /** Selects the entries that have whole tokens, and the start of one more, that make this term. */
+  private long selectEntriesAcrossTokens(TermPage page) {
+    long entries = 0;
+    long[] entriesByLength = new long[joinedTokens.length()];
+    entriesByLength[0] = -1;
+    for (int start = 0; start < entriesByLength.length; start++) {
+      long reached = entriesByLength[start];
+      if (reached != 0) {
+        entries |= reached & page.findWithPrefix(joinedTokens.substring(start), word -> true);
+        for (int end = start + 1; end < entriesByLength.length; end++) {
+          entriesByLength[end] |= reached & page.findEqual(joinedTokens.substring(start, end));
+        }
+      }
+    }
+    return entries;
   }
 
   /** Ignores the spaces of {@code textTokens}, from the start of any token. */

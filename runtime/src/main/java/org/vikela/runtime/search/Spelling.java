@@ -2,25 +2,37 @@ package org.vikela.runtime.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Gives the usual spellings of a name one key, such as Mohamed and Muhammad. Unlike a phonetic
  * code, it keeps the vowels, so Amina, Amani and Imani differ (journal/search-matching.md).
  */
-public final class Spelling {
+final class Spelling {
   private static final int MIN_LENGTH = 4;
 
   private Spelling() {}
 
-  /** Returns the key of each word in {@code tokens} that is long enough to have one. */
-  public static List<String> listKeys(String tokens) {
-    List<String> keys = new ArrayList<>();
-    for (String token : tokens.split(" ", -1)) {
-      if (token.length() >= MIN_LENGTH && Character.isLetter(token.charAt(0))) {
-        keys.add(computeKey(token, 0, token.length()));
+  /** Returns the key of {@code token}, if it is a word that is long enough to have one. */
+  static Optional<String> findKey(String token) {
+    return token.length() >= MIN_LENGTH && Character.isLetter(token.charAt(0))
+        ? Optional.of(computeKey(token, 0, token.length()))
+        : Optional.empty();
+  }
+
+  /** Returns the letters with which a word that has {@code key} can start. */
+  static List<String> listInitials(String key) {
+    List<String> initials = new ArrayList<>();
+    for (char letter = 'a'; letter <= 'z'; letter++) {
+      String initial = String.valueOf(letter);
+      // These are the continuations on which the sound of a first letter depends.
+      if (Stream.of("aa", "ea", "ha", "hr", "ja")
+          .anyMatch(rest -> key.startsWith(mapLetter(initial + rest, 0, 0, 3)))) {
+        initials.add(initial);
       }
     }
-    return keys;
+    return initials;
   }
 
   /**

@@ -29,7 +29,7 @@ public final class ApiServer implements AutoCloseable {
   private ApiServer(InetSocketAddress address, List<Route> extraRoutes) throws IOException {
     dispatcher =
         new Dispatcher(
-            Stream.of(ApiRoutes.ROUTES, AssetRoutes.ROUTES, extraRoutes)
+            Stream.of(extraRoutes, ApiRoutes.ROUTES, AssetRoutes.ROUTES)
                 .flatMap(List::stream)
                 .collect(Collectors.toList()));
     server = new HttpListener(address, dispatcher, CLIENT_TIMEOUT);
@@ -40,7 +40,10 @@ public final class ApiServer implements AutoCloseable {
     return start(address, List.of());
   }
 
-  /** Like {@link #start(InetSocketAddress)}, with {@code extraRoutes} under each device's URL. */
+  /**
+   * Like {@link #start(InetSocketAddress)}, with {@code extraRoutes} under each device's URL. They
+   * take precedence.
+   */
   public static ApiServer start(InetSocketAddress address, List<Route> extraRoutes)
       throws IOException {
     return new ApiServer(address, extraRoutes);

@@ -44,6 +44,10 @@ final class CommitLog implements Closeable {
 
   private final FilePort.Handle file;
   private long allocatedBytes;
+
+  /** The file is known to hold only zeros from this offset. */
+  private long zeroedOffset = Long.MAX_VALUE;
+
   private int targetBytes = INITIAL_TARGET_BYTES;
   private long salt;
   private int endOffset;
@@ -166,7 +170,9 @@ final class CommitLog implements Closeable {
 
   /** Durably overwrites the records of earlier salts. Must directly follow {@link #restartLog}. */
   void zeroOldRecords() throws IOException {
-    Zeros.zeroTail(file, FilePort.SECTOR_BYTES);
+    Zeros.zeroRange(file, FilePort.SECTOR_BYTES, Math.min(zeroedOffset, file.getLength()));
+    file.syncContent();
+    zeroedOffset = FilePort.SECTOR_BYTES;
   }
 
   @Override
@@ -175,6 +181,8 @@ final class CommitLog implements Closeable {
   }
 
   private void writeRecord(byte[] record) throws IOException {
+    // A record's padding covers its end marker.
+    zeroedOffset = Math.max(zeroedOffset, (long) endOffset + record.length);
     try {
       file.writeBytes(endOffset, record);
     } catch (IOException e) {

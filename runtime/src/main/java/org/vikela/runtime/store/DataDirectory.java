@@ -129,12 +129,19 @@ public record DataDirectory(Path path) {
     }
   }
 
-  /** Completes the directory of a new handset, which holds its roster already. */
-  public void writeEnrolment(String deviceId, byte[] keySeed) throws IOException {
+  /**
+   * Completes the directory of a new handset, which holds its roster already.
+   *
+   * @param readsCompressedNotes what its entry states; release 0.5.0 then refuses the directory
+   */
+  public void writeEnrolment(String deviceId, byte[] keySeed, boolean readsCompressedNotes)
+      throws IOException {
     DurableFiles.restrictToOwner(path);
     KeyFile.writeSeed(getKeyFile(), keySeed);
 
-    writeLine(IdentityFiles.DEVICE_ID_FILE, deviceId);
+    writeLine(
+        IdentityFiles.DEVICE_ID_FILE,
+        readsCompressedNotes ? deviceId + IdentityFiles.RELEASE_REQUIREMENT : deviceId);
   }
 
   /** Makes the secrets owner-only again, as after a copy through a USB stick. */

@@ -1,332 +1,377 @@
 package org.vikela.runtime.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.StoreKey;
 import org.vikela.runtime.store.port.DamagedFileException;
-import org.vikela.runtime.store.port.SqlConnection;
+import org.vikela.runtime.store.port.FilePort;
 
 /**
- * The checkpointed rows in SQLite. Every read compares the two {@link KeyTable}s, so a damaged page
- * can neither hide a key nor expose an earlier version of it.
+ * The checkpointed rows, in a copy-on-write B+ tree of {@link TreeNode}s. A transaction writes new
+ * nodes to free sectors, and then the {@link DatabaseHeader}. Each read verifies its node against
+ * the parent's checksum, and old values remain only in free sectors, so neither a checkpoint nor an
+ * erasure reads the rest of the file. journal/copy-on-write-store.md has the measurements.
  */
 final class Database implements Closeable {
   static final String FILE_NAME = "store.db";
-  static final String JOURNAL_FILE_NAME = FILE_NAME + "-journal";
 
-  /** With large pages a checkpoint writes few, contiguous blocks. */
-  static final int PAGE_BYTES = 16_384;
+  /** Bounds the start-up time. A larger database's leaves are verified only as they are read. */
+  private static final long MAX_SCANNED_BYTES = 64 << 20;
 
-  /** Limits the page cache to 192 KiB. */
-  private static final String SMALL_CACHE_PRAGMA = "cache_size = -192";
+  /** The sectors that one transaction replaces: an eighth of those in use, within these bounds. */
+  private static final int MIN_REPLACED_SECTORS = SectorMap.toSectors(1 << 20);
 
-  /** 16 MiB, which the dirty pages of a full commit log take in any case. */
-  private static final String CHECKPOINT_CACHE_PRAGMA = "cache_size = -16384";
+  private static final int MAX_REPLACED_SECTORS = SectorMap.toSectors(8 << 20);
 
-  /**
-   * Exclusive locking saves the lock calls of each query. A rollback journal writes new pages once,
-   * where SQLite's own log writes them twice, and a persistent one allocates no space. With no
-   * cache spill a transaction syncs its journal once, and the cache shrinks again afterwards.
-   * journal/storage.md has the measurements.
-   */
-  private static final List<String> PRAGMAS =
-      List.of(
-          "page_size = " + PAGE_BYTES,
-          "locking_mode = EXCLUSIVE",
-          "journal_mode = PERSIST",
-          "journal_size_limit = 2097152",
-          "synchronous = FULL",
-          "fullfsync = ON",
-          SMALL_CACHE_PRAGMA,
-          "cache_spill = OFF",
-          "cell_size_check = ON",
-          "secure_delete = ON");
+  /** A checkpoint leaves this much free space, and this much old data, to the next erasure. */
+  private static final int MAX_DEFERRED_SECTORS = 3 * MAX_REPLACED_SECTORS;
 
-  private static final String SELECT_DESCRIPTORS =
-      "SELECT (SELECT descriptor FROM entry WHERE key = ?1),"
-          + " (SELECT descriptor FROM entry_mirror WHERE key = ?1)";
+  private static final TreeUpdate.RowLoader NO_ROWS =
+      key -> Row.create(key, null, Descriptor.NO_FILE);
 
-  private final SqlConnection.Driver driver;
-  private final Path file;
-  private SqlConnection connection;
-  private DatabaseHeader header = new DatabaseHeader(DatabaseHeader.FORMAT_VERSION, 0, 0, 0, 0);
-  private KeyFilter keys = new KeyFilter(0);
-  private long reusableBytes;
+  private final NodeFile file;
+  private final SectorMap sectors;
+  private DatabaseHeader header;
+  private int fileSectorCount;
 
-  /** Connects to {@code file}. Call {@link #loadDatabase} or {@link #createSchema} next. */
-  Database(SqlConnection.Driver driver, Path file) throws IOException {
-    this.driver = driver;
+  /** Only a database of up to {@link #MAX_SCANNED_BYTES} has one. */
+  private @Nullable KeyFilter keys;
+
+  /** Continues from {@code header}. The {@link SectorMap} of {@code file} must have its nodes. */
+  Database(NodeFile file, DatabaseHeader header) throws IOException {
     this.file = file;
-    connection = driver.openConnection(file);
+    this.header = header;
+    sectors = file.getSectors();
+    fileSectorCount = SectorMap.toSectors(file.getHandle().getLength());
   }
 
-  /** Verifies the keys of an existing database, and visits its rows. */
-  void loadDatabase(RowVisitor visitor) throws IOException {
-    applyPragmas(PRAGMAS);
-    header = DatabaseHeader.read(connection);
-    loadKeys(visitor);
-    measureReusableBytes();
-  }
-
-  /** Prepares a new file for bulk writes. It has no journal, so a failure leaves it unusable. */
-  void createSchema() throws IOException {
-    applyPragmas(PRAGMAS);
-    applyPragmas(List.of("auto_vacuum = NONE", "journal_mode = OFF", "cache_spill = ON"));
-    runTransaction(
-        new SecureRandom().nextLong(),
-        () -> {
-          applyPragmas(List.of("user_version = " + DatabaseHeader.FORMAT_VERSION));
-          // This order keeps the root pages of the two key tables apart.
-          KeyTable.PRIMARY.createTable(connection);
-          connection.executeStatement("CREATE TABLE header (id INTEGER PRIMARY KEY, value BLOB)");
-          connection.executeStatement(
-              "CREATE TABLE blob (serial INTEGER PRIMARY KEY, key BLOB, value BLOB)");
-          KeyTable.MIRROR.createTable(connection);
-        });
-  }
-
-  void raiseFormatVersion() throws IOException {
-    runTransaction(
-        header.logSalt(),
-        () ->
-            header =
-                new DatabaseHeader(
-                    DatabaseHeader.FORMAT_VERSION,
-                    header.logSalt(),
-                    header.lastSerial(),
-                    header.rowCount(),
-                    header.digest()));
-  }
-
-  DatabaseHeader getHeader() {
-    return header;
-  }
-
-  /** Returns the size of the free pages. */
-  long getReusableBytes() {
-    return reusableBytes;
-  }
-
-  boolean mayContain(StoreKey key) {
-    return keys.mayContain(key);
-  }
-
-  @Nullable Row findRow(StoreKey key) throws IOException {
-    if (!keys.mayContain(key)) {
-      return null;
-    }
-    byte[] encodedKey = KeyTable.encodeKey(key);
-    byte[][] descriptors = connection.queryRows(SELECT_DESCRIPTORS, encodedKey).get(0);
-    requireIntact(Arrays.equals(descriptors[0], descriptors[1]));
-    return descriptors[0].length == 0 ? null : decodeRow(encodedKey, descriptors[0]);
-  }
-
-  /** Visits, in key order, the rows from {@code firstTableId} and below {@code endTableId}. */
-  void scanRows(int firstTableId, int endTableId, RowVisitor visitor) throws IOException {
-    byte[] startKey = KeyTable.encodeFirstKey(firstTableId);
-    byte[] endKey = KeyTable.encodeFirstKey(endTableId);
-    List<byte[][]> batch;
-    do {
-      batch = KeyTable.PRIMARY.readBatch(connection, startKey, endKey);
-      List<byte[][]> mirrored = KeyTable.MIRROR.readBatch(connection, startKey, endKey);
-      requireIntact(Arrays.deepEquals(batch.toArray(), mirrored.toArray()));
-      for (byte[][] columns : batch) {
-        visitor.visitRow(decodeRow(columns[0], columns[1]));
-        startKey = KeyTable.getNextKey(columns[0]);
-      }
-    } while (batch.size() == KeyTable.BATCH_ROW_COUNT);
-  }
-
-  /** Returns the blob of {@code descriptor}, or null if it is missing or altered. */
-  byte @Nullable [] findBlob(Descriptor descriptor) throws IOException {
-    List<byte[][]> rows =
-        connection.queryRows("SELECT value FROM blob WHERE serial = ?", descriptor.position());
-    return !rows.isEmpty() && descriptor.matchesValue(rows.get(0)[0]) ? rows.get(0)[0] : null;
-  }
-
-  /** Checks what only a write would use, such as the list of free pages. Reads the whole file. */
-  void verifyStructure() throws IOException {
-    runCheck(connection, "quick_check");
-  }
-
-  static void runCheck(SqlConnection connection, String pragmaName) throws IOException {
-    List<byte[][]> messages = connection.queryRows("PRAGMA " + pragmaName + "(1)");
-    requireIntact(!messages.isEmpty() && Arrays.equals(messages.get(0)[0], "ok".getBytes(UTF_8)));
-  }
-
-  long measureFileBytes() throws IOException {
-    return connection.queryLong("PRAGMA page_count") * PAGE_BYTES;
-  }
-
-  /** Commits {@code work} and {@code logSalt} durably, or rolls them back and throws. */
-  void runTransaction(long logSalt, Operation work) throws IOException {
-    DatabaseHeader committed = header;
+  /** Opens an existing database. Call {@link #loadDatabase} next. */
+  static Database open(FilePort files, Path path) throws IOException {
+    NodeFile file = new NodeFile(files, path);
     try {
-      connection.executeStatement("BEGIN");
-      work.run();
-      header =
-          new DatabaseHeader(
-              header.version(), logSalt, header.lastSerial(), header.rowCount(), header.digest());
-      header.write(connection);
-      measureReusableBytes();
-      connection.executeStatement("COMMIT");
-    } catch (IOException | RuntimeException e) {
-      header = committed;
-      reusableBytes = 0;
-      try {
-        connection.executeStatement("ROLLBACK");
-      } catch (IOException alreadyRolledBack) {
-        e.addSuppressed(alreadyRolledBack);
+      DatabaseHeader header = DatabaseHeader.findLatest(file.getHandle());
+      if (header == null) {
+        throw createDamageException();
       }
+      header.repairCopies(file.getHandle());
+      return new Database(file, header);
+    } catch (IOException | RuntimeException e) {
+      file.close();
       throw e;
     }
   }
 
   /**
-   * Like {@link #runTransaction}, but caches the pages that {@code work} reads until it returns.
-   * Dirty pages would fill the small cache, and each statement would read its path from the root
-   * page again.
+   * Reads the interior nodes, and visits at least the rows whose values are in chunk files. It
+   * visits all rows if the database is small, or has the rows of an earlier release.
    */
-  @SuppressWarnings("try") // The resource exists only to be closed.
-  void runCheckpoint(long logSalt, Operation work) throws IOException {
+  void loadDatabase(RowVisitor visitor) throws IOException {
+    NodePointer root = header.root();
+    if (root != null) {
+      loadSubtree(root, file.getNode(root).getLevel(), visitor);
+    }
+    requireIntact(sectors.getEndSector() <= fileSectorCount);
+    if (isSmall()) {
+      loadKeys(visitor);
+    } else if (header.version() < DatabaseHeader.FORMAT_VERSION) {
+      scanRows(0, KeyEncoding.END_TABLE_ID, visitor);
+    }
+  }
+
+  boolean isSmall() {
+    return SectorMap.toBytes(sectors.getUsedCount()) <= MAX_SCANNED_BYTES;
+  }
+
+  long getLogSalt() {
+    return header.logSalt();
+  }
+
+  /** Returns the size of the free sectors. */
+  long getReusableBytes() {
+    return SectorMap.toBytes(countFreeSectors());
+  }
+
+  /** Returns a bound on the space that a repair needs: new interior nodes, and one transaction. */
+  long getRepairBytes() {
+    return SectorMap.toBytes(sectors.getUsedCount() / 100 + getReplacedSectorLimit());
+  }
+
+  boolean mayContain(StoreKey key) {
+    return keys == null || keys.mayContain(key);
+  }
+
+  /** Returns the row of {@code key} without its blob, which is valid until the next write. */
+  @Nullable Row findRow(StoreKey key) throws IOException {
+    NodePointer pointer = header.root();
+    if (pointer == null || !mayContain(key)) {
+      return null;
+    }
+    byte[] encodedKey = KeyEncoding.encodeKey(key);
+    while (true) {
+      TreeNode node = file.getNode(pointer);
+      int index = node.findFloorIndex(encodedKey);
+      if (index < 0) {
+        return null;
+      } else if (node.isLeaf()) {
+        return node.compareKey(index, encodedKey) == 0 ? node.getRow(index, pointer) : null;
+      }
+      pointer = node.getChild(index);
+    }
+  }
+
+  /**
+   * Visits, in key order, the rows from {@code firstTableId} and below {@code endTableId}. The
+   * visitor may write to the database.
+   */
+  void scanRows(int firstTableId, int endTableId, RowVisitor visitor) throws IOException {
+    byte[] endKey = KeyEncoding.encodeFirstKey(endTableId);
+    byte[] nextKey = KeyEncoding.encodeFirstKey(firstTableId);
+    while (KeyEncoding.compareKeys(nextKey, endKey) < 0) {
+      nextKey = scanLeaf(nextKey, endKey, visitor);
+    }
+  }
+
+  /** Returns the blob of {@code descriptor}, or null if it is damaged. */
+  byte @Nullable [] findBlob(Descriptor descriptor) throws IOException {
+    byte[] value = file.readBytes(descriptor.position(), descriptor.length());
+    return descriptor.matchesValue(value) ? value : null;
+  }
+
+  /**
+   * Puts or deletes the rows of {@code sortedKeys}, in as many transactions as bound the space that
+   * they need. The last one also applies {@code atomicRows} and {@code logSalt}. After a failure
+   * the database may have some rows of {@code sortedKeys}, and has its old salt.
+   */
+  void writeRows(
+      List<StoreKey> sortedKeys, TreeUpdate.RowLoader loader, List<Row> atomicRows, long logSalt)
+      throws IOException {
+    Map<StoreKey, Row> atomicRowsByKey = new TreeMap<>();
+    atomicRows.forEach(row -> atomicRowsByKey.put(row.key(), row));
+    TreeUpdate update = createUpdate(sortedKeys, loader);
+    TreeUpdate atomicUpdate =
+        createUpdate(
+            new ArrayList<>(atomicRowsByKey.keySet()),
+            key -> Objects.requireNonNull(atomicRowsByKey.get(key)));
+    do {
+      runTransaction(
+          () -> {
+            NodePointer root = update.applyRows(header, header.root(), getReplacedSectorLimit());
+            return update.isFinished()
+                ? header.createSuccessor(
+                    header.version(),
+                    logSalt,
+                    atomicUpdate.applyRows(header, root, Integer.MAX_VALUE))
+                : header.createSuccessor(header.version(), header.logSalt(), root);
+          });
+    } while (!update.isFinished());
+  }
+
+  /** Applies {@code atomicRows} and {@code logSalt} in one transaction. */
+  void writeRows(List<Row> atomicRows, long logSalt) throws IOException {
+    writeRows(List.of(), NO_ROWS, atomicRows, logSalt);
+  }
+
+  void raiseFormatVersion() throws IOException {
     runTransaction(
-        logSalt,
-        () -> {
-          applyPragmas(List.of(CHECKPOINT_CACHE_PRAGMA));
-          try (Closeable unused = () -> applyPragmas(List.of(SMALL_CACHE_PRAGMA))) {
-            work.run();
-          }
-        });
+        () ->
+            header.createSuccessor(DatabaseHeader.FORMAT_VERSION, header.logSalt(), header.root()));
   }
 
-  /** Puts or deletes {@code row} under the next serial number. */
-  void writeRow(Row row) throws IOException {
-    Row numbered = row.withPosition(header.lastSerial() + 1);
-    writeDescriptor(numbered);
-    if (row.descriptor().isBlob()) {
-      writeBlob(numbered, row.value());
-    }
-  }
-
-  /** Puts or deletes {@code row} under its own serial number, without its blob. */
-  void writeDescriptor(Row row) throws IOException {
-    Row replaced = findRow(row.key());
-    if (replaced != null) {
-      countRow(replaced.descriptor(), -1);
-      if (replaced.descriptor().isBlob()) {
-        connection.executeStatement(
-            "DELETE FROM blob WHERE serial = ?", replaced.descriptor().position());
-      }
-    }
-    if (!row.descriptor().isDeleted()) {
-      countRow(row.descriptor(), 1);
-      if (replaced == null) {
-        keys.addKey(row.key());
-      }
-    }
-    KeyTable.writeRow(connection, row);
-  }
-
-  /** Stores the key too, by which salvage recognizes a blob that SQLite cannot reach. */
-  void writeBlob(Row row, byte[] value) throws IOException {
-    connection.executeStatement(
-        "REPLACE INTO blob VALUES (?, ?, ?)",
-        row.descriptor().position(),
-        KeyTable.encodeKey(row.key()),
-        value);
-  }
-
-  /** Verifies every row, and writes it to {@code target} under its own serial number. */
-  void copyRowsTo(Database target) throws IOException {
-    scanRows(
-        0,
-        KeyTable.END_TABLE_ID,
-        row -> {
-          target.writeDescriptor(row);
-          if (row.descriptor().isBlob()) {
-            byte[] value = findBlob(row.descriptor());
-            requireIntact(value != null);
-            target.writeBlob(row, Objects.requireNonNull(value));
-          }
-        });
-  }
-
-  /** Runs {@code operation}, which may rewrite the file but not change its rows, and reconnects. */
-  void runWhileClosed(Operation operation) throws IOException {
-    connection.close();
-    try {
-      operation.run();
-    } finally {
-      connection = driver.openConnection(file);
-      applyPragmas(PRAGMAS);
-    }
-    measureReusableBytes();
-  }
-
-  void renewSaturatedFilter() throws IOException {
-    if (keys.isSaturated()) {
+  /**
+   * Does a bounded share of the work that would otherwise pile up for the next erasure, and renews
+   * a saturated filter.
+   */
+  void maintainFile() throws IOException {
+    if (!isSmall()) {
+      keys = null;
+    } else if (keys == null || keys.isSaturated()) {
       loadKeys(row -> {});
     }
+    if (countFreeSectors() > Math.max(MAX_DEFERRED_SECTORS, sectors.getUsedCount())) {
+      shrinkFile();
+    }
+    if (countFreeSectors() > MAX_DEFERRED_SECTORS
+        && sectors.countDirtySectors(fileSectorCount) > MAX_DEFERRED_SECTORS) {
+      zeroFreeSectors(2 * MAX_REPLACED_SECTORS);
+    }
+  }
+
+  /** Returns whether most of the file is free, and worth {@link #shrinkFile}. */
+  boolean isSparse() {
+    return countFreeSectors() > Math.max(MIN_REPLACED_SECTORS, sectors.getUsedCount());
+  }
+
+  /**
+   * Moves one transaction's worth of nodes from the end of the file to its free sectors, and
+   * truncates it. Returns whether it became shorter.
+   */
+  boolean shrinkFile() throws IOException {
+    int previousSectorCount = fileSectorCount;
+    truncateFile(sectors.getEndSector());
+    if (isSparse()) {
+      // Half of the budget is left for the interior nodes above the moved ones.
+      int sectorLimit =
+          sectors.findTailStart(getReplacedSectorLimit() / 2, sectors.getUsedCount() * 3 / 2);
+      TreeUpdate update = createUpdate(List.of(), NO_ROWS).withSectorLimit(sectorLimit);
+      runTransaction(
+          () ->
+              header.createSuccessor(
+                  header.version(),
+                  header.logSalt(),
+                  update.applyRows(header, header.root(), Integer.MAX_VALUE)));
+      truncateFile(sectors.getEndSector());
+    }
+    return fileSectorCount < previousSectorCount;
+  }
+
+  /**
+   * Durably removes every old value. The first call reads all free sectors, since an interrupted
+   * transaction may have filled any; later ones read those that were written since.
+   */
+  void eraseFreeSectors() throws IOException {
+    zeroFreeSectors(Integer.MAX_VALUE);
+    file.getHandle().syncContent();
   }
 
   @Override
   public void close() throws IOException {
-    connection.close();
-  }
-
-  private void loadKeys(RowVisitor visitor) throws IOException {
-    KeyFilter loaded = new KeyFilter(header.rowCount());
-    LongAdder digest = new LongAdder();
-    scanRows(
-        0,
-        KeyTable.END_TABLE_ID,
-        row -> {
-          loaded.addKey(row.key());
-          digest.add(KeyTable.computeDigest(row.descriptor()));
-          visitor.visitRow(row);
-        });
-    requireIntact(digest.sum() == header.digest());
-    keys = loaded;
-  }
-
-  private void countRow(Descriptor descriptor, int sign) {
-    header =
-        new DatabaseHeader(
-            header.version(),
-            header.logSalt(),
-            Math.max(header.lastSerial(), descriptor.position()),
-            header.rowCount() + sign,
-            header.digest() + sign * KeyTable.computeDigest(descriptor));
-  }
-
-  private void measureReusableBytes() throws IOException {
-    reusableBytes = connection.queryLong("PRAGMA freelist_count") * PAGE_BYTES;
-  }
-
-  private void applyPragmas(List<String> pragmas) throws IOException {
-    for (String pragma : pragmas) {
-      connection.executeStatement("PRAGMA " + pragma);
-    }
-  }
-
-  private static Row decodeRow(byte[] encodedKey, byte[] descriptor) throws DamagedFileException {
-    Row row = KeyTable.decodeRow(encodedKey, descriptor);
-    requireIntact(row != null);
-    return Objects.requireNonNull(row);
+    file.close();
   }
 
   static void requireIntact(boolean intact) throws DamagedFileException {
     if (!intact) {
-      throw new DamagedFileException(FILE_NAME + " failed verification");
+      throw createDamageException();
     }
+  }
+
+  static DamagedFileException createDamageException() {
+    return new DamagedFileException(FILE_NAME + " failed verification");
+  }
+
+  /** Writes nodes, and returns the header that commits them. */
+  private interface Transaction {
+    DatabaseHeader writeNodes() throws IOException;
+  }
+
+  private void runTransaction(Transaction transaction) throws IOException {
+    DatabaseHeader next;
+    try {
+      next = transaction.writeNodes();
+      file.getHandle().syncContent();
+    } catch (IOException e) {
+      sectors.endTransaction(false);
+      // On a full disk, the space that the transaction took is what commits need.
+      file.getHandle()
+          .truncate(Math.min(file.getHandle().getLength(), SectorMap.toBytes(fileSectorCount)));
+      throw e;
+    }
+    try {
+      next.writeCopies(file.getHandle());
+    } catch (IOException e) {
+      // Either header may now be the durable one, so no caller may treat this as a full disk.
+      throw new UncheckedIOException(e);
+    }
+    header = next;
+    fileSectorCount = Math.max(fileSectorCount, sectors.getEndSector());
+    sectors.endTransaction(true);
+  }
+
+  private TreeUpdate createUpdate(List<StoreKey> sortedKeys, TreeUpdate.RowLoader loader) {
+    return new TreeUpdate(
+        file,
+        sortedKeys,
+        key -> {
+          Row row = loader.loadRow(key);
+          if (keys != null && !row.descriptor().isDeleted()) {
+            keys.addKey(key);
+          }
+          return row;
+        });
+  }
+
+  private void loadSubtree(NodePointer pointer, int level, RowVisitor visitor) throws IOException {
+    requireIntact(sectors.isFree(pointer.sector(), pointer.getEndSector()));
+    sectors.markUsed(pointer);
+    if (level > 0 || pointer.hasFileRows()) {
+      TreeNode node = file.readNode(pointer);
+      for (int index = 0; index < node.getEntryCount(); index++) {
+        if (level > 0) {
+          loadSubtree(node.getChild(index), level - 1, visitor);
+        } else {
+          visitor.visitRow(node.getRow(index, pointer));
+        }
+      }
+    }
+  }
+
+  /** Visits rows of the leaf for {@code startKey}, and returns the key at which to continue. */
+  private byte[] scanLeaf(byte[] startKey, byte[] endKey, RowVisitor visitor) throws IOException {
+    DatabaseHeader scanned = header;
+    NodePointer pointer = scanned.root();
+    if (pointer == null) {
+      return endKey;
+    }
+    byte[] nextLeafKey = endKey;
+    TreeNode node = file.getNode(pointer);
+    while (!node.isLeaf()) {
+      int index = Math.max(0, node.findFloorIndex(startKey));
+      nextLeafKey = index + 1 < node.getEntryCount() ? node.getKey(index + 1) : nextLeafKey;
+      pointer = node.getChild(index);
+      node = file.getNode(pointer);
+    }
+    int index = Math.max(0, node.findFloorIndex(startKey));
+    index += node.compareKey(index, startKey) < 0 ? 1 : 0;
+    for (; index < node.getEntryCount() && node.compareKey(index, endKey) < 0; index++) {
+      visitor.visitRow(node.getRow(index, pointer));
+      if (header.generation() != scanned.generation()) {
+        return KeyEncoding.getNextKey(node.getKey(index));
+      }
+    }
+    return nextLeafKey;
+  }
+
+  private void loadKeys(RowVisitor visitor) throws IOException {
+    IntStream.Builder hashCodes = IntStream.builder();
+    scanRows(
+        0,
+        KeyEncoding.END_TABLE_ID,
+        row -> {
+          hashCodes.add(row.key().hashCode());
+          visitor.visitRow(row);
+        });
+    keys = new KeyFilter(hashCodes.build().toArray());
+  }
+
+  private void zeroFreeSectors(int maxSectorCount) throws IOException {
+    sectors.zeroDirtySectors(
+        fileSectorCount,
+        maxSectorCount,
+        (start, end) ->
+            Zeros.zeroRange(file.getHandle(), SectorMap.toBytes(start), SectorMap.toBytes(end)));
+  }
+
+  private void truncateFile(int sectorCount) throws IOException {
+    if (sectorCount < fileSectorCount) {
+      file.getHandle().truncate(SectorMap.toBytes(sectorCount));
+      fileSectorCount = sectorCount;
+    }
+  }
+
+  private int countFreeSectors() {
+    return Math.max(0, fileSectorCount - sectors.getUsedCount());
+  }
+
+  private int getReplacedSectorLimit() {
+    return Math.max(
+        MIN_REPLACED_SECTORS, Math.min(MAX_REPLACED_SECTORS, sectors.getUsedCount() / 8));
   }
 }

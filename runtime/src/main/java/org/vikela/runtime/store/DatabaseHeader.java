@@ -1,65 +1,128 @@
 package org.vikela.runtime.store;
 
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.FieldReader;
-import org.vikela.core.wire.FieldWriter;
-import org.vikela.runtime.store.port.DamagedFileException;
-import org.vikela.runtime.store.port.SqlConnection;
+import org.vikela.runtime.store.port.FilePort;
 
 /**
- * The database's one row about itself, as tagged fields with a checksum.
+ * The database's committed state. It is stored twice, and one copy is durable before the other is
+ * overwritten, so a power loss leaves one whole. The file's first sector is a {@link
+ * DowngradeGuard}.
  *
+ * @param version 2 until the device has converted the rows of an earlier release
+ * @param fileId a random number in each of the file's nodes, which no stored value can imitate
+ * @param generation the number of transactions
  * @param logSalt the salt of the log records that the database does not hold yet
- * @param lastSerial the serial number of the row that was written last
- * @param digest the sum of {@link KeyTable#computeDigest} over all rows
+ * @param root null if there are no rows
  */
-record DatabaseHeader(long version, long logSalt, long lastSerial, long rowCount, long digest) {
-  /**
-   * Format 2 has the same schema, commit log and chunk files, so it is read too. A database keeps
-   * that version until the device has converted its rows.
-   */
+record DatabaseHeader(
+    int version, long fileId, long generation, long logSalt, @Nullable NodePointer root) {
   static final int FORMAT_VERSION = 3;
 
-  private static final int VERSION_TAG = 1;
-  private static final int SALT_TAG = 2;
-  private static final int SERIAL_TAG = 3;
-  private static final int ROW_COUNT_TAG = 4;
-  private static final int DIGEST_TAG = 5;
+  /** The copies are not adjacent, since flash often loses two sectors together. */
+  private static final int[] COPY_SECTORS = {1, 3};
 
-  static DatabaseHeader read(SqlConnection connection) throws IOException {
-    List<byte[][]> rows = connection.queryRows("SELECT value FROM header WHERE id = 1");
-    if (rows.isEmpty() || !Checksums.isIntact(rows.get(0)[0])) {
-      throw new DamagedFileException("the database header is damaged");
+  private static final long MAGIC = 0x8956696b656c6100L;
+
+  static DatabaseHeader create(int version, long logSalt) {
+    return new DatabaseHeader(version, new SecureRandom().nextLong(), 0, logSalt, null);
+  }
+
+  /** Returns the latest intact copy, or null if there is none. */
+  static @Nullable DatabaseHeader findLatest(FilePort.Handle file) throws IOException {
+    DatabaseHeader latest = null;
+    for (int sector : COPY_SECTORS) {
+      DatabaseHeader copy = decode(readSector(file, sector));
+      if (latest == null || (copy != null && copy.generation > latest.generation)) {
+        latest = copy;
+      }
     }
-    byte[] row = rows.get(0)[0];
-    FieldReader fields = new FieldReader(new ByteReader(row).readSlice(row.length - Integer.BYTES));
-    if (fields.getVarint(VERSION_TAG) > FORMAT_VERSION) {
+    return latest;
+  }
+
+  static void requireKnownVersion(long version) {
+    if (version > FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "the store has format version "
-              + fields.getVarint(VERSION_TAG)
+              + version
               + ", but this release reads version "
               + FORMAT_VERSION
               + "; upgrade Vikela");
     }
-    return new DatabaseHeader(
-        fields.getVarint(VERSION_TAG),
-        fields.getLong(SALT_TAG),
-        fields.getVarint(SERIAL_TAG),
-        fields.getVarint(ROW_COUNT_TAG),
-        fields.getLong(DIGEST_TAG));
   }
 
-  void write(SqlConnection connection) throws IOException {
-    ByteWriter row = new ByteWriter();
-    new FieldWriter(row)
-        .writeVarint(VERSION_TAG, version)
-        .writeLong(SALT_TAG, logSalt)
-        .writeVarint(SERIAL_TAG, lastSerial)
-        .writeVarint(ROW_COUNT_TAG, rowCount)
-        .writeLong(DIGEST_TAG, digest);
-    connection.executeStatement("REPLACE INTO header VALUES (1, ?)", Checksums.appendChecksum(row));
+  /** Returns the header of the next transaction. */
+  DatabaseHeader createSuccessor(int newVersion, long newLogSalt, @Nullable NodePointer newRoot) {
+    return new DatabaseHeader(newVersion, fileId, generation + 1, newLogSalt, newRoot);
+  }
+
+  /** Commits this header. The nodes that it names must be durable. */
+  void writeCopies(FilePort.Handle file) throws IOException {
+    for (int sector : COPY_SECTORS) {
+      file.writeBytes(SectorMap.toBytes(sector), encode());
+      file.syncContent();
+    }
+  }
+
+  /** Completes a new file, which nothing reads before it is durable. */
+  void writeFirstSectors(FilePort.Handle file) throws IOException {
+    byte[] sectors = new byte[SectorMap.FIRST_NODE_SECTOR * FilePort.SECTOR_BYTES];
+    System.arraycopy(DowngradeGuard.encodeSector(), 0, sectors, 0, FilePort.SECTOR_BYTES);
+    for (int sector : COPY_SECTORS) {
+      System.arraycopy(encode(), 0, sectors, sector * FilePort.SECTOR_BYTES, FilePort.SECTOR_BYTES);
+    }
+    file.writeBytes(0, sectors);
+    file.syncContent();
+  }
+
+  /** Rewrites what differs from this header, after a power loss or damage. */
+  void repairCopies(FilePort.Handle file) throws IOException {
+    // A killed process may have left the latest copy in the page cache only.
+    file.syncContent();
+    repairSector(file, 0, DowngradeGuard.encodeSector());
+    for (int sector : COPY_SECTORS) {
+      repairSector(file, sector, encode());
+    }
+  }
+
+  private static void repairSector(FilePort.Handle file, int sector, byte[] content)
+      throws IOException {
+    if (!Arrays.equals(content, readSector(file, sector))) {
+      file.writeBytes(SectorMap.toBytes(sector), content);
+      file.syncContent();
+    }
+  }
+
+  private byte[] encode() {
+    ByteWriter fields = new ByteWriter().writeLong(MAGIC).writeInt(version);
+    fields.writeLong(fileId).writeLong(generation).writeLong(logSalt);
+    fields.writeBytes(root == null ? Row.NO_BYTES : root.encode());
+    fields.writeRaw(new byte[FilePort.SECTOR_BYTES - Integer.BYTES - fields.size()]);
+    return Checksums.appendChecksum(fields);
+  }
+
+  private static @Nullable DatabaseHeader decode(byte[] sector) {
+    if (ByteBuffer.wrap(sector).getLong() != MAGIC || !Checksums.isIntact(sector)) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(sector);
+    reader.skipBytes(Long.BYTES);
+    int version = reader.readInt();
+    requireKnownVersion(version);
+    long fileId = reader.readLong();
+    long generation = reader.readLong();
+    long logSalt = reader.readLong();
+    ByteReader root = reader.readSection();
+    return new DatabaseHeader(
+        version, fileId, generation, logSalt, root.hasRemaining() ? NodePointer.read(root) : null);
+  }
+
+  private static byte[] readSector(FilePort.Handle file, int sector) throws IOException {
+    return new SectorReader(file).readBytes(SectorMap.toBytes(sector), FilePort.SECTOR_BYTES);
   }
 }

@@ -1,213 +1,177 @@
 package org.vikela.runtime.store;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.vikela.core.platform.StoreDamage;
-import org.vikela.core.platform.StoreKey;
-import org.vikela.runtime.store.port.DamagedFileException;
 import org.vikela.runtime.store.port.FilePort;
-import org.vikela.runtime.store.port.SqlConnection;
-import org.vikela.runtime.store.port.StorePorts;
 
 /**
- * Copies what is intact in a damaged database to a new file, which then replaces it atomically. The
- * header's digest tells which key table is whole. A row whose blob is lost keeps its descriptor, so
- * the caller finds and names it.
+ * Repairs a database in one transaction. It keeps the intact leaves where they are, copies those
+ * with one damaged header, and writes new interior nodes. A row whose blob is lost keeps its
+ * descriptor, so the caller finds and names it. It reads every header, and takes about 200 bytes of
+ * heap a leaf.
  */
 final class DatabaseSalvage {
-  static final String STAGING_FILE_NAME = Database.FILE_NAME + ".new";
+  private static final byte[] END_KEY = KeyEncoding.encodeFirstKey(KeyEncoding.END_TABLE_ID);
 
-  /** The offset of the page count in SQLite's file header; with 0 it uses the file's length. */
-  private static final int PAGE_COUNT_OFFSET = 28;
+  private record Leaf(NodePointer pointer, byte[] firstKey, byte[] lastKey, long generation) {}
+
+  private final NodeFile file;
+  private final NavigableMap<byte[], Leaf> leavesByFirstKey =
+      new TreeMap<>(KeyEncoding::compareKeys);
+
+  /** The start and end keys of the subtrees whose roots have lost both copies. */
+  private final NavigableMap<byte[], byte[]> lostRanges = new TreeMap<>(KeyEncoding::compareKeys);
+
+  private DatabaseSalvage(NodeFile file) {
+    this.file = file;
+  }
+
+  /** Repairs the database at {@code path}. {@code logSalt} is used if its header is lost. */
+  static void repairDatabase(FilePort files, Path path, long logSalt) throws IOException {
+    try (NodeFile file = new NodeFile(files, path)) {
+      DatabaseSalvage salvage = new DatabaseSalvage(file);
+      DatabaseHeader header = salvage.findLeaves(logSalt);
+      boolean hasAllKeys = salvage.lostRanges.isEmpty();
+      if (!hasAllKeys) {
+        keepDamagedFile(files, path);
+      }
+      new Database(
+              file,
+              header.createSuccessor(header.version(), header.logSalt(), salvage.writeTree(header)))
+          .writeRows(
+              Row.listDamageRows(hasAllKeys ? StoreDamage.REPAIRED : StoreDamage.UNKNOWN_ROWS),
+              header.logSalt());
+    }
+    files.syncDirectory(DurableFiles.getParent(path));
+  }
+
+  /** Returns the database's header, or one to replace it. */
+  private DatabaseHeader findLeaves(long logSalt) throws IOException {
+    DatabaseHeader header = DatabaseHeader.findLatest(file.getHandle());
+    if (header == null) {
+      lostRanges.put(Row.NO_BYTES, END_KEY);
+    } else if (header.root() != null) {
+      collectLeaves(header.root(), Row.NO_BYTES, END_KEY);
+    }
+    if (header != null && lostRanges.isEmpty()) {
+      return header;
+    }
+    List<Leaf> candidates = new ArrayList<>();
+    header = scanSectors(header, logSalt, candidates);
+    candidates.sort(Comparator.comparingLong(Leaf::generation).reversed());
+    candidates.stream().filter(this::fitsLostRange).forEachOrdered(this::addLeaf);
+    return header;
+  }
+
+  private void collectLeaves(NodePointer pointer, byte[] startKey, byte[] endKey)
+      throws IOException {
+    TreeNode node = findNode(pointer);
+    if (node == null) {
+      lostRanges.put(startKey, endKey);
+    } else if (node.isLeaf()) {
+      addLeaf(describeLeaf(node, pointer));
+    } else {
+      // A power loss must find the old tree as it was.
+      file.getSectors().markUsed(pointer);
+      for (int index = 0; index < node.getEntryCount(); index++) {
+        byte[] childEndKey = index + 1 < node.getEntryCount() ? node.getKey(index + 1) : endKey;
+        collectLeaves(node.getChild(index), node.getKey(index), childEndKey);
+      }
+    }
+  }
 
   /**
-   * What a scan of one key table found.
-   *
-   * @param stopKey the last key before SQLite failed, or null if the scan reached the end
+   * Adds the leaves that no intact node names, which include old ones, to {@code candidates}.
+   * Returns a header that is at least as new as they are.
    */
-  private record TableScan(long digest, @Nullable StoreKey stopKey) {}
-
-  private final StorePorts ports;
-  private final Path file;
-  private final Path stagingFile;
-
-  DatabaseSalvage(StorePorts ports, Path directory) {
-    this.ports = ports;
-    file = directory.resolve(Database.FILE_NAME);
-    stagingFile = directory.resolve(STAGING_FILE_NAME);
-  }
-
-  /** Creates a database atomically, so that a file with no schema is always a damaged one. */
-  void createEmptyDatabase() throws IOException {
-    ports.files().deleteFile(stagingFile);
-    try (Database target = new Database(ports.sql(), stagingFile)) {
-      target.createSchema();
-    }
-    replaceDatabase();
-  }
-
-  /** Rebuilds the database. {@code logSalt} is used if its header is lost. */
-  void rebuildDatabase(long logSalt) throws IOException {
-    ports.files().deleteFile(stagingFile);
-    try {
-      try (Database target = new Database(ports.sql(), stagingFile);
-          FilePort.Handle damaged = ports.files().openFile(file, true)) {
-        target.createSchema();
-        restoreSchemaPage(damaged);
-        try (SqlConnection source = ports.sql().openConnection(file)) {
-          DatabaseHeader header = findHeader(source);
-          target.runTransaction(
-              header == null ? logSalt : header.logSalt(),
-              () -> copyRows(source, header, new RecordScanner(damaged), target));
-        }
+  private DatabaseHeader scanSectors(
+      @Nullable DatabaseHeader header, long logSalt, List<Leaf> candidates) throws IOException {
+    DatabaseHeader found = header;
+    long generation = header == null ? 0 : header.generation();
+    int endSector = SectorMap.toSectors(file.getHandle().getLength());
+    for (int sector = SectorMap.FIRST_NODE_SECTOR; sector < endSector; sector++) {
+      TreeNode node = file.getSectors().isFree(sector, sector + 1) ? file.findNodeAt(sector) : null;
+      if (node != null && found == null) {
+        found =
+            new DatabaseHeader(DatabaseHeader.FORMAT_VERSION, node.getFileId(), 0, logSalt, null);
       }
-      replaceDatabase();
-    } finally {
-      ports.files().deleteFile(stagingFile);
-    }
-  }
-
-  /** Replaces the file of the intact {@code database} by one without its free pages. */
-  void compactDatabase(Database database) throws IOException {
-    ports.files().deleteFile(stagingFile);
-    try {
-      try (Database target = new Database(ports.sql(), stagingFile)) {
-        target.createSchema();
-        target.runTransaction(database.getHeader().logSalt(), () -> database.copyRowsTo(target));
+      if (node != null && found != null && node.isLeaf() && node.getFileId() == found.fileId()) {
+        candidates.add(describeLeaf(node, node.createLeafPointer(sector)));
+        generation = Math.max(generation, node.getGeneration());
       }
-      database.runWhileClosed(this::replaceDatabase);
-    } finally {
-      ports.files().deleteFile(stagingFile);
     }
+    return found == null
+        ? DatabaseHeader.create(DatabaseHeader.FORMAT_VERSION, logSalt)
+        : new DatabaseHeader(found.version(), found.fileId(), generation, found.logSalt(), null);
   }
 
-  /** Every database has the same schema and root pages, so the new file's first page fits. */
-  private void restoreSchemaPage(FilePort.Handle damaged) throws IOException {
-    try (FilePort.Handle template = ports.files().openFile(stagingFile, false)) {
-      byte[] page = template.readBytes(0, Database.PAGE_BYTES);
-      damaged.writeBytes(0, ByteBuffer.wrap(page).putInt(PAGE_COUNT_OFFSET, 0).array());
-    }
+  /** Returns whether {@code leaf} has lost keys, and shares no key or sector with a newer one. */
+  private boolean fitsLostRange(Leaf leaf) {
+    Map.Entry<byte[], byte[]> range = lostRanges.floorEntry(leaf.lastKey);
+    Map.Entry<byte[], Leaf> previous = leavesByFirstKey.floorEntry(leaf.lastKey);
+    return range != null
+        && KeyEncoding.compareKeys(leaf.firstKey, range.getValue()) < 0
+        && (previous == null
+            || KeyEncoding.compareKeys(previous.getValue().lastKey, leaf.firstKey) < 0)
+        && file.getSectors().isFree(leaf.pointer.sector(), leaf.pointer.getEndSector());
   }
 
-  private void replaceDatabase() throws IOException {
-    ports.files().deleteFile(file.resolveSibling(Database.JOURNAL_FILE_NAME));
-    ports.files().moveFile(stagingFile, file);
-    ports.files().syncDirectory(DurableFiles.getParent(file));
+  private void addLeaf(Leaf leaf) {
+    leavesByFirstKey.put(leaf.firstKey, leaf);
+    file.getSectors().markUsed(leaf.pointer);
   }
 
-  private void copyRows(
-      SqlConnection source, @Nullable DatabaseHeader header, RecordScanner scanner, Database target)
-      throws IOException {
-    boolean hasAllKeys = copyDescriptors(source, header, scanner, target);
-    scanner.scanBlobs(
-        (encodedKey, valueLength, reader) -> {
-          Row row = target.findRow(KeyTable.decodeKey(encodedKey));
-          if (row != null
-              && row.descriptor().isBlob()
-              && row.descriptor().length() == valueLength) {
-            byte[] value = reader.readValue();
-            if (row.descriptor().matchesValue(value)) {
-              target.writeBlob(row, value);
-            }
-          }
-        });
-    for (Row row :
-        Row.listDamageRows(hasAllKeys ? StoreDamage.REPAIRED : StoreDamage.UNKNOWN_ROWS)) {
-      target.writeRow(row);
+  private @Nullable NodePointer writeTree(DatabaseHeader header) throws IOException {
+    TreeBuilder builder = new TreeBuilder(file, header);
+    for (Leaf leaf : leavesByFirstKey.values()) {
+      NodePointer pointer = leaf.pointer;
+      if (file.findHeader(pointer, pointer.getOffset()) != null
+          && file.findHeader(pointer, pointer.getCopyOffset()) != null) {
+        builder.addSubtree(1, TreeEntry.ofChild(leaf.firstKey, pointer), pointer);
+        continue;
+      }
+      TreeNode node = findNode(pointer);
+      if (node == null) {
+        throw new IOException("sector " + pointer.sector() + " failed during the repair");
+      }
+      byte[] blobs = file.readBlobs(pointer, node);
+      for (int index = 0; index < node.getEntryCount(); index++) {
+        builder.addRow(node.getEntry(index, blobs));
+      }
     }
-    if (!hasAllKeys) {
-      DurableFiles.keepDamagedFile(file);
-    }
+    return builder.finishTree();
   }
 
-  /** Returns whether {@code target} then has exactly the keys and descriptors that were stored. */
-  private static boolean copyDescriptors(
-      SqlConnection source, @Nullable DatabaseHeader header, RecordScanner scanner, Database target)
-      throws IOException {
-    TableScan primary = scanTable(source, KeyTable.PRIMARY, row -> {});
-    TableScan mirror = scanTable(source, KeyTable.MIRROR, row -> {});
-    RowVisitor copier = row -> copyIfNewer(row, target);
-    if (header != null && mirror.digest() == header.digest()) {
-      scanTable(source, KeyTable.MIRROR, copier);
-    } else if (header != null && primary.digest() == header.digest()) {
-      scanTable(source, KeyTable.PRIMARY, copier);
+  private @Nullable TreeNode findNode(NodePointer pointer) throws IOException {
+    byte[] header = file.findHeader(pointer, pointer.getOffset());
+    header = header != null ? header : file.findHeader(pointer, pointer.getCopyOffset());
+    return header == null ? null : new TreeNode(header);
+  }
+
+  private static Leaf describeLeaf(TreeNode node, NodePointer pointer) {
+    return new Leaf(
+        pointer, node.getKey(0), node.getKey(node.getEntryCount() - 1), node.getGeneration());
+  }
+
+  /** The repair writes in place, so a link would not do, and the copy must leave it room. */
+  private static void keepDamagedFile(FilePort files, Path path) throws IOException {
+    Path kept = path.resolveSibling(path.getFileName() + DurableFiles.DAMAGED_SUFFIX);
+    Files.deleteIfExists(kept);
+    long requiredBytes = 2 * Files.size(path) + DiskSpace.FULL_DISK_MARGIN_BYTES;
+    if (files.getUsableBytes(DurableFiles.getParent(path)) > requiredBytes) {
+      Files.copy(path, kept);
     } else {
-      scanTable(source, KeyTable.PRIMARY, copier);
-      scanTable(source, KeyTable.MIRROR, copier);
-      copyUnreachedRows(scanner, primary.stopKey(), mirror.stopKey(), copier);
-    }
-    return header != null
-        ? target.getHeader().digest() == header.digest()
-        : primary.stopKey() == null && primary.equals(mirror);
-  }
-
-  /** Searches the file's bytes for the keys that neither table's scan reached. */
-  private static void copyUnreachedRows(
-      RecordScanner scanner,
-      @Nullable StoreKey primaryStopKey,
-      @Nullable StoreKey mirrorStopKey,
-      RowVisitor copier)
-      throws IOException {
-    if (primaryStopKey == null || mirrorStopKey == null) {
-      return;
-    }
-    StoreKey stopKey = Collections.max(List.of(primaryStopKey, mirrorStopKey));
-    scanner.scanDescriptors(
-        (encodedKey, valueLength, reader) -> {
-          Row row =
-              valueLength > 2 * Descriptor.MAX_INLINE_BYTES
-                  ? null
-                  : KeyTable.decodeRow(encodedKey, reader.readValue());
-          if (row != null && row.key().compareTo(stopKey) > 0) {
-            copier.visitRow(row);
-          }
-        });
-  }
-
-  private static void copyIfNewer(Row row, Database target) throws IOException {
-    Row copied = target.findRow(row.key());
-    if (copied == null || copied.descriptor().position() < row.descriptor().position()) {
-      target.writeDescriptor(row);
-    }
-  }
-
-  /** Visits the intact rows of {@code table} that are in ascending key order. */
-  private static TableScan scanTable(SqlConnection source, KeyTable table, RowVisitor visitor)
-      throws IOException {
-    byte[] endKey = KeyTable.encodeFirstKey(KeyTable.END_TABLE_ID);
-    StoreKey lastKey = new StoreKey(0, Row.NO_BYTES);
-    long digest = 0;
-    while (true) {
-      StoreKey previousKey = lastKey;
-      List<byte[][]> batch;
-      try {
-        batch = table.readBatch(source, KeyTable.getNextKey(KeyTable.encodeKey(lastKey)), endKey);
-      } catch (DamagedFileException e) {
-        return new TableScan(digest, lastKey);
-      }
-      for (byte[][] columns : batch) {
-        Row row = KeyTable.decodeRow(columns[0], columns[1]);
-        if (row != null && row.key().compareTo(lastKey) > 0) {
-          visitor.visitRow(row);
-          digest += KeyTable.computeDigest(row.descriptor());
-          lastKey = row.key();
-        }
-      }
-      if (lastKey.equals(previousKey)) {
-        return new TableScan(digest, batch.isEmpty() ? null : lastKey);
-      }
-    }
-  }
-
-  private static @Nullable DatabaseHeader findHeader(SqlConnection source) throws IOException {
-    try {
-      return DatabaseHeader.read(source);
-    } catch (DamagedFileException e) {
-      return null;
+      LoggerFactory.getLogger(DatabaseSalvage.class).warn("No space to keep a copy of {}", path);
     }
   }
 }

@@ -5,7 +5,8 @@ package org.vikela.runtime.store;
  *
  * @param length the value's length, or -1 for a deletion
  * @param fileId the chunk file that holds the value, or {@link #NO_FILE}
- * @param position the value's offset in the log, or the serial number of its database row
+ * @param position the value's offset in the log or the database; in format 2, its row's serial
+ *     number
  */
 record Descriptor(int length, int checksum, long fileId, long position) {
   static final long NO_FILE = 0;

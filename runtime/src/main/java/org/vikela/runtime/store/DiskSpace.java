@@ -32,7 +32,8 @@ final class DiskSpace {
   long getFreeBytes(Database database) {
     if (System.nanoTime() - freeBytesExpiryNanos >= 0) {
       long usableBytes = files.getUsableBytes(directory);
-      // Only a checkpoint can use the database's free pages, and its journal needs space too.
+      // Only a checkpoint can use the database's free sectors, and they may be too scattered for
+      // it.
       freeBytes = usableBytes + Math.min(usableBytes, database.getReusableBytes());
       freeBytesExpiryNanos = System.nanoTime() + FREE_BYTES_MAX_AGE_NANOS;
     }
@@ -78,7 +79,7 @@ final class DiskSpace {
     try {
       if (keepsReserve) {
         reserve.extendFile(
-            entries.getDatabase().measureFileBytes(), entries.getLog().getAllocatedBytes());
+            entries.getDatabase().getRepairBytes(), entries.getLog().getAllocatedBytes());
       }
     } catch (IOException e) {
       LoggerFactory.getLogger(DiskSpace.class)

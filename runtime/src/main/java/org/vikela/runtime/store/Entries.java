@@ -5,14 +5,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ import org.vikela.runtime.store.port.StorePorts;
 /**
  * A store's rows: those in the commit log, which take precedence, and those in the database. A
  * checkpoint moves the former to the latter, so a row that is rewritten or deleted before then
- * never costs a database page. journal/storage.md has the measurements.
+ * never costs a node of the database. journal/storage.md has the measurements.
  */
 final class Entries implements Closeable {
   /** A checkpoint with more deletions shows that the log is too short for the rows' lifetime. */
@@ -44,14 +45,13 @@ final class Entries implements Closeable {
   private final Map<StoreKey, Descriptor> fileRows = new HashMap<>();
 
   private Set<StoreKey> loadedMirrorKeys = new TreeSet<>();
-  private boolean verifiesStructure = true;
 
   /** Opens the files in {@code directory}. Call {@link #loadRows} next. */
   Entries(StorePorts ports, Path directory) throws IOException {
     log = new CommitLog(ports.files(), directory);
     try {
-      database = new Database(ports.sql(), directory.resolve(Database.FILE_NAME));
-    } catch (IOException e) {
+      database = Database.open(ports.files(), directory.resolve(Database.FILE_NAME));
+    } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
     }
@@ -62,19 +62,14 @@ final class Entries implements Closeable {
     Consumer<Row> mirrorIndexer =
         row -> Optional.ofNullable(RowMirrors.findOwnerKey(row)).ifPresent(loadedMirrorKeys::add);
     database.loadDatabase(mirrorIndexer.andThen(this::indexFile)::accept);
-    return log.recoverRows(database.getHeader().logSalt(), mirrorIndexer.andThen(this::indexRow));
+    return log.recoverRows(database.getLogSalt(), mirrorIndexer.andThen(this::indexRow));
   }
 
-  /** Returns, once, the keys that had or needed a mirror at {@link #loadRows}. */
+  /** Returns, once, the keys that {@link #loadRows} saw with or in need of a mirror. */
   Set<StoreKey> takeLoadedMirrorKeys() {
     Set<StoreKey> keys = loadedMirrorKeys;
     loadedMirrorKeys = new TreeSet<>();
     return keys;
-  }
-
-  /** For a bulk load, whose time would be quadratic if each checkpoint read the whole database. */
-  void disableStructureCheck() {
-    verifiesStructure = false;
   }
 
   /** Returns {@link Descriptor#DELETED} if {@code key} has no row. Reads no blob. */
@@ -110,8 +105,10 @@ final class Entries implements Closeable {
         tableId + 1,
         row -> {
           if (!loggedKeys.contains(row.key())) {
+            // A checkpoint would move the blob.
+            Row whole = readBlob(row);
             visitAndRemove(unvisited.headSet(row.key()), visitor);
-            visitor.visitRow(readBlob(row));
+            visitor.visitRow(whole);
           }
         });
     visitAndRemove(unvisited, visitor);
@@ -130,7 +127,7 @@ final class Entries implements Closeable {
   void scanDescriptors(BiConsumer<StoreKey, Descriptor> visitor) throws IOException {
     scanUnloggedRows(
         InternalRows.TABLE_ID + 1,
-        KeyTable.END_TABLE_ID,
+        KeyEncoding.END_TABLE_ID,
         row -> visitor.accept(row.key(), row.descriptor()));
     loggedRows.forEach(
         (key, descriptor) -> {
@@ -154,7 +151,7 @@ final class Entries implements Closeable {
     List<StoreKey> keys = new ArrayList<>();
     scanUnloggedRows(
         0,
-        KeyTable.END_TABLE_ID,
+        KeyEncoding.END_TABLE_ID,
         row -> {
           if (row.descriptor().isBlob() && database.findBlob(row.descriptor()) == null) {
             keys.add(row.key());
@@ -196,38 +193,37 @@ final class Entries implements Closeable {
   }
 
   /**
-   * Moves the log's rows to the database. The same transaction ends the log's records, and applies
-   * {@code overridingRows} in place of logged rows with their keys.
+   * Moves the log's rows to the database. One transaction ends the log's records, and applies
+   * {@code overridingRows} in place of logged rows with their keys. The log must be synced, since a
+   * power loss may leave only some of a batch's rows in the database.
    */
   void checkpointLog(List<Row> overridingRows) throws IOException {
-    if (verifiesStructure) {
-      // SQLite moves cells by their stored sizes, so a write can spread damage over a page.
-      database.verifyStructure();
+    Set<StoreKey> overriddenKeys =
+        overridingRows.stream().map(Row::key).collect(Collectors.toSet());
+    List<StoreKey> keys = new ArrayList<>(loggedRows.keySet());
+    keys.removeIf(overriddenKeys::contains);
+    Collections.sort(keys);
+    List<StoreKey> changedKeys = new ArrayList<>(keys.size());
+    int deletionCount = 0;
+    for (StoreKey key : keys) {
+      boolean isDeleted = getLoggedDescriptor(key).isDeleted();
+      if (!isDeleted || database.findRow(key) != null) {
+        changedKeys.add(key);
+        deletionCount += isDeleted ? 1 : 0;
+      }
     }
-    Map<StoreKey, Descriptor> sorted = new TreeMap<>(loggedRows);
-    overridingRows.forEach(row -> sorted.remove(row.key()));
-    database.runCheckpoint(
-        new SecureRandom().nextLong(),
-        () -> {
-          // Deletions come first, so that insertions reuse their pages.
-          for (boolean deletions : new boolean[] {true, false}) {
-            for (Map.Entry<StoreKey, Descriptor> entry : sorted.entrySet()) {
-              if (entry.getValue().isDeleted() == deletions) {
-                database.writeRow(readLoggedRow(entry.getKey(), entry.getValue()));
-              }
-            }
-          }
-          for (Row row : overridingRows) {
-            database.writeRow(row);
-          }
-        });
-    if (sorted.values().stream().filter(Descriptor::isDeleted).count() > MAX_DELETION_COUNT) {
+    database.writeRows(
+        changedKeys,
+        key -> readLoggedRow(key, getLoggedDescriptor(key)),
+        overridingRows,
+        new SecureRandom().nextLong());
+    if (deletionCount > MAX_DELETION_COUNT) {
       log.raiseTarget();
     }
     loggedRows.clear();
     overridingRows.forEach(this::indexFile);
-    log.restartLog(database.getHeader().logSalt());
-    database.renewSaturatedFilter();
+    log.restartLog(database.getLogSalt());
+    database.maintainFile();
   }
 
   CommitLog getLog() {
@@ -243,6 +239,10 @@ final class Entries implements Closeable {
     try (log) {
       database.close();
     }
+  }
+
+  private Descriptor getLoggedDescriptor(StoreKey key) {
+    return Objects.requireNonNull(loggedRows.get(key));
   }
 
   private void indexRow(Row row) {

@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.vikela.runtime.store.port.DamagedFileException;
 import org.vikela.runtime.store.port.DiskFullException;
-import org.vikela.runtime.store.port.FilePort;
-import org.vikela.runtime.store.port.SqlConnection;
 import org.vikela.runtime.store.port.StorePorts;
 
 /**
@@ -19,9 +17,6 @@ import org.vikela.runtime.store.port.StorePorts;
 final class Eraser {
   static final Row REQUEST_ROW =
       Row.create(InternalRows.PENDING_ERASURE, Row.NO_BYTES, Descriptor.NO_FILE);
-
-  /** A database is rewritten once its free pages exceed this size and half of the file. */
-  private static final long MIN_COMPACTED_BYTES = 1 << 20;
 
   private final StorePorts ports;
   private final Path directory;
@@ -81,9 +76,12 @@ final class Eraser {
   private void eraseValues(Entries entries) throws IOException {
     entries.checkpointLog(List.of());
     entries.getLog().zeroOldRecords();
-    compactSparseDatabase(entries.getDatabase());
-    // Closing also drops SQLite's cached pages, which it would write back with their old bytes.
-    entries.getDatabase().runWhileClosed(this::scrubDatabase);
+    Database database = entries.getDatabase();
+    boolean shrinks = database.isSparse();
+    while (shrinks) {
+      shrinks = database.shrinkFile() && database.isSparse();
+    }
+    database.eraseFreeSectors();
     deleteLeftovers();
     List<Row> rows = List.of(Row.create(InternalRows.PENDING_ERASURE, null, Descriptor.NO_FILE));
     entries.getLog().allocateSpace(LogRecord.computeMaxBytes(rows));
@@ -91,47 +89,13 @@ final class Eraser {
     entries.getLog().syncRecords();
   }
 
-  private void compactSparseDatabase(Database database) throws IOException {
-    long usedBytes = database.measureFileBytes() - database.getReusableBytes();
-    RepairReserve reserve = new RepairReserve(ports.files(), directory);
-    long spareBytes = ports.files().getUsableBytes(directory) + reserve.getLength();
-    if (database.getReusableBytes() > Math.max(MIN_COMPACTED_BYTES, usedBytes)
-        && spareBytes > usedBytes) {
-      reserve.releaseSpace();
-      try {
-        space.claimSpace(() -> new DatabaseSalvage(ports, directory).compactDatabase(database));
-      } catch (DiskFullException e) {
-        // The erasure does not depend on the compaction, which the next one tries again.
-        space.invalidateEstimate();
-      }
-    }
-  }
-
-  private void scrubDatabase() throws IOException {
-    Path databaseFile = directory.resolve(Database.FILE_NAME);
-    try (FilePort.Handle file = ports.files().openFile(databaseFile, true)) {
-      new PageScrubber(file)
-          .scrubPages(
-              () -> {
-                try (SqlConnection connection = ports.sql().openConnection(databaseFile)) {
-                  Database.runCheck(connection, "quick_check");
-                }
-              });
-    }
-    Path journalFile = directory.resolve(Database.JOURNAL_FILE_NAME);
-    if (Files.exists(journalFile)) {
-      try (FilePort.Handle journal = ports.files().openFile(journalFile, true)) {
-        Zeros.zeroTail(journal, 0);
-      }
-    }
-  }
-
   private void deleteLeftovers() throws IOException {
     for (String name :
         List.of(
             Database.FILE_NAME + DurableFiles.DAMAGED_SUFFIX,
             CommitLog.FILE_NAME + DurableFiles.DAMAGED_SUFFIX,
-            DatabaseSalvage.STAGING_FILE_NAME)) {
+            Format2Database.JOURNAL_FILE_NAME,
+            DatabaseCreator.STAGING_FILE_NAME)) {
       ports.files().deleteFile(directory.resolve(name));
     }
     for (Path changed : List.of(directory, directory.resolve(ChunkFiles.DIRECTORY_NAME))) {

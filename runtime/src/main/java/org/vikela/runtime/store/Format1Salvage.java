@@ -115,10 +115,11 @@ final class Format1Salvage {
   private static List<Integer> listCellOffsets(ByteBuffer page, int headerBytes) {
     int cellCount =
         Math.min(
-            page.getChar(CELL_COUNT_OFFSET), (Database.PAGE_BYTES - headerBytes) / Character.BYTES);
+            page.getChar(CELL_COUNT_OFFSET),
+            (Format2Database.PAGE_BYTES - headerBytes) / Character.BYTES);
     return IntStream.range(0, cellCount)
         .map(index -> page.getChar(headerBytes + index * Character.BYTES))
-        .mapToObj(offset -> Math.min(offset, Database.PAGE_BYTES - Integer.BYTES))
+        .mapToObj(offset -> Math.min(offset, Format2Database.PAGE_BYTES - Integer.BYTES))
         .collect(Collectors.toList());
   }
 

@@ -79,10 +79,11 @@ final class Format1Store implements StoreReader, Closeable {
       return false;
     }
     try (FilePort.Handle file = files.openFile(database, false)) {
-      byte[] page = new SectorReader(file).readBytes(0, Database.PAGE_BYTES);
+      byte[] page = new SectorReader(file).readBytes(0, Format2Database.PAGE_BYTES);
       String schema = new String(page, StandardCharsets.ISO_8859_1);
       return schema.contains("entry_by_key")
           || (ByteBuffer.wrap(page).getInt(USER_VERSION_OFFSET) == 1
+              && DatabaseHeader.findLatest(file) == null
               && !schema.contains("entry_mirror"));
     }
   }
@@ -132,7 +133,7 @@ final class Format1Store implements StoreReader, Closeable {
         visitLoggedRows(startKey, key, visitor);
         StoredValue stored = new StoredValue(parseInteger(columns[0]), columns[1]);
         visitValue(key, loggedRows.getOrDefault(key, stored), visitor);
-        startKey = new StoreKey(key.tableId(), KeyTable.getNextKey(key.bytes()));
+        startKey = new StoreKey(key.tableId(), KeyEncoding.getNextKey(key.bytes()));
       }
     } while (!batch.isEmpty());
     visitLoggedRows(startKey, new StoreKey(endTableId, Row.NO_BYTES), visitor);
@@ -160,7 +161,7 @@ final class Format1Store implements StoreReader, Closeable {
   /** Returns the salt of the log's records, or nothing if the database is damaged. */
   private static OptionalLong verifyDatabase(StorePorts ports, Path database) throws IOException {
     try (SqlConnection connection = ports.sql().openConnection(database)) {
-      Database.runCheck(connection, "integrity_check");
+      Format2Database.runCheck(connection, "integrity_check");
       return OptionalLong.of(connection.queryLong("SELECT salt FROM commit_log"));
     } catch (DamagedFileException e) {
       return OptionalLong.empty();
@@ -234,10 +235,10 @@ final class Format1Store implements StoreReader, Closeable {
     // A salt of 0 was read from a log with no records, and would match all unused space.
     for (long offset = startOffset;
         salt != 0 && offset < log.getLength();
-        offset += Database.PAGE_BYTES) {
+        offset += Format2Database.PAGE_BYTES) {
       ByteBuffer block =
-          ByteBuffer.wrap(reader.readBytes(offset, Database.PAGE_BYTES + Long.BYTES));
-      for (int index = 0; index < Database.PAGE_BYTES; index++) {
+          ByteBuffer.wrap(reader.readBytes(offset, Format2Database.PAGE_BYTES + Long.BYTES));
+      for (int index = 0; index < Format2Database.PAGE_BYTES; index++) {
         if (block.getLong(index) == salt) {
           return offset + index;
         }

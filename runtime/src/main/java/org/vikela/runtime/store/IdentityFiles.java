@@ -25,6 +25,12 @@ record IdentityFiles(Path directory) {
   static final String DEVICE_ID_FILE = "device.id";
   static final String KEY_FILE = "device.key";
 
+  /**
+   * Follows the id of a device whose roster entry states that it reads compressed notes. Release
+   * 0.5.0, which cannot, then refuses the directory, and quotes this in its error.
+   */
+  static final String RELEASE_REQUIREMENT = "\nThis directory needs Vikela 0.6.0 or later.";
+
   private static final List<String> SECRET_FILES = List.of(KEY_FILE, DataDirectory.ROSTER_FILE);
 
   /** Reads and verifies one copy of a file. */
@@ -132,7 +138,8 @@ record IdentityFiles(Path directory) {
   }
 
   private Member readMember(Path idFile, Roster roster) throws IOException {
-    String deviceId = new String(Files.readAllBytes(idFile), UTF_8).trim();
+    String deviceId =
+        new String(Files.readAllBytes(idFile), UTF_8).replace(RELEASE_REQUIREMENT, "").trim();
     Member member = roster.findMember(deviceId);
     if (member == null) {
       throw new IllegalArgumentException(

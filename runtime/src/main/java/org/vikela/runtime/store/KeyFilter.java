@@ -1,5 +1,6 @@
 package org.vikela.runtime.store;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.vikela.core.platform.StoreKey;
 
@@ -17,16 +18,17 @@ final class KeyFilter {
   private final BitSet bits;
   private int addedCount;
 
-  KeyFilter(long keyCount) {
-    capacity = Math.toIntExact(Math.max(MIN_CAPACITY, 2 * keyCount));
+  /** Creates the filter of the keys with {@code hashCodes}. */
+  KeyFilter(int[] hashCodes) {
+    capacity = Math.max(MIN_CAPACITY, 2 * hashCodes.length);
     bits = new BitSet(capacity * Byte.SIZE);
+    Arrays.stream(hashCodes).forEach(this::addHashCode);
   }
 
   void addKey(StoreKey key) {
-    long hash = key.hashCode() * HASH_MULTIPLIER;
-    bits.set(selectBit(hash));
-    bits.set(selectBit(hash * HASH_MULTIPLIER));
-    addedCount++;
+    if (!mayContain(key)) {
+      addHashCode(key.hashCode());
+    }
   }
 
   boolean mayContain(StoreKey key) {
@@ -37,6 +39,13 @@ final class KeyFilter {
   /** Returns whether a new filter is due. Deleted keys still count. */
   boolean isSaturated() {
     return addedCount >= capacity;
+  }
+
+  private void addHashCode(int hashCode) {
+    long hash = hashCode * HASH_MULTIPLIER;
+    bits.set(selectBit(hash));
+    bits.set(selectBit(hash * HASH_MULTIPLIER));
+    addedCount++;
   }
 
   private int selectBit(long hash) {

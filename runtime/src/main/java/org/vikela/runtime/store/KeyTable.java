@@ -1,18 +1,16 @@
 package org.vikela.runtime.store;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.platform.StoreKey;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.runtime.store.port.SqlConnection;
 
 /**
- * The database's two identical tables of keys. Beside each key is its row's serial number and
- * descriptor, and a checksum of all three. Nothing here compares the two.
+ * The two identical tables of keys in a {@link Format2Database}. Beside each key is its row's
+ * serial number and descriptor, and a checksum of all three. Nothing here compares the two.
  */
 enum KeyTable {
   PRIMARY("entry"),
@@ -20,9 +18,6 @@ enum KeyTable {
 
   /** Bounds the heap that a scan takes. */
   static final int BATCH_ROW_COUNT = 256;
-
-  /** Sorts after every encoded key. */
-  static final int END_TABLE_ID = 0xffff;
 
   private final String tableName;
   private final String selectSql;
@@ -40,28 +35,6 @@ enum KeyTable {
     deleteSql = "DELETE FROM " + tableName + " WHERE key = ?";
   }
 
-  static byte[] encodeKey(StoreKey key) {
-    return new ByteWriter(Short.BYTES + key.bytes().length)
-        .writeFixed(key.tableId(), Short.BYTES)
-        .writeRaw(key.bytes())
-        .toByteArray();
-  }
-
-  static StoreKey decodeKey(byte[] encodedKey) {
-    ByteReader reader = new ByteReader(encodedKey);
-    int tableId = (int) reader.readFixed(Short.BYTES);
-    return new StoreKey(tableId, reader.readRaw(reader.getRemainingBytes()));
-  }
-
-  static byte[] encodeFirstKey(int tableId) {
-    return encodeKey(new StoreKey(tableId, Row.NO_BYTES));
-  }
-
-  /** Returns the lowest key that is greater than {@code encodedKey}. */
-  static byte[] getNextKey(byte[] encodedKey) {
-    return Arrays.copyOf(encodedKey, encodedKey.length + 1);
-  }
-
   /** Returns the row of a table's two columns, or null if they fail their checksum. */
   static @Nullable Row decodeRow(byte[] encodedKey, byte[] descriptor) {
     if (encodedKey.length < Short.BYTES || !Checksums.isIntact(encodedKey, descriptor)) {
@@ -69,7 +42,7 @@ enum KeyTable {
     }
     ByteReader reader = new ByteReader(descriptor);
     long serial = reader.readVarint();
-    return Row.readDescriptor(decodeKey(encodedKey), reader).withPosition(serial);
+    return Row.readDescriptor(KeyEncoding.decodeKey(encodedKey), reader).withPosition(serial);
   }
 
   /** Returns a row's term of the database's digest. No two writes have the same serial number. */
@@ -90,7 +63,7 @@ enum KeyTable {
 
   /** Puts or deletes {@code row} in both tables. */
   static void writeRow(SqlConnection connection, Row row) throws IOException {
-    byte[] key = encodeKey(row.key());
+    byte[] key = KeyEncoding.encodeKey(row.key());
     ByteWriter writer = new ByteWriter().writeVarint(row.descriptor().position());
     byte[] descriptor = Checksums.appendChecksum(key, row.writeDescriptor(writer));
     for (KeyTable table : values()) {

@@ -4,8 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.vikela.core.platform.StoreKey;
@@ -18,8 +16,6 @@ import org.vikela.runtime.store.port.StorePorts;
  * costs that copy and one read of each value; chunk files are read in place.
  */
 public final class ReadOnlyStore implements Closeable {
-  private static final int MAX_COPY_ATTEMPTS = 5;
-
   private final Path temporaryDirectory;
   private final SqliteStore store;
   private final Set<StoreKey> damagedFileKeys;
@@ -29,7 +25,7 @@ public final class ReadOnlyStore implements Closeable {
     this.temporaryDirectory = temporaryDirectory;
     Path copyDirectory = temporaryDirectory.resolve("store");
     Path linkDirectory = Files.createDirectories(copyDirectory.resolve(ChunkFiles.DIRECTORY_NAME));
-    copyFiles(directory, copyDirectory);
+    LiveStoreCopier.copyRows(directory, copyDirectory);
     for (Path file : new ChunkFiles(ports.files(), directory).listFiles()) {
       Files.createSymbolicLink(linkDirectory.resolve(file.getFileName()), file.toAbsolutePath());
     }
@@ -45,7 +41,7 @@ public final class ReadOnlyStore implements Closeable {
   /** Opens the store in {@code directory}; a store that was never created reads as empty. */
   public static ReadOnlyStore open(StorePorts ports, Path directory) throws IOException {
     Set<StoreKey> previousKeys = Set.of();
-    for (int attempt = 0; attempt < MAX_COPY_ATTEMPTS; attempt++) {
+    for (int attempt = 0; attempt < LiveStoreCopier.MAX_ATTEMPTS; attempt++) {
       ReadOnlyStore copy = openCopy(ports, directory);
       // A running device may delete a chunk file after the copy. Only real damage is found twice.
       if (previousKeys.containsAll(copy.damagedFileKeys)) {
@@ -54,12 +50,16 @@ public final class ReadOnlyStore implements Closeable {
       previousKeys = copy.damagedFileKeys;
       copy.close();
     }
-    throw createBusyError(directory);
+    throw LiveStoreCopier.createBusyError(directory);
   }
 
   /** Returns the rows, which can be read until {@link #close}. Secret ones stay encrypted. */
   public StoreReader getReader() {
     return store;
+  }
+
+  Set<StoreKey> getDamagedFileKeys() {
+    return damagedFileKeys;
   }
 
   Optional<WrappedKey> findWrappedKey() throws IOException {
@@ -84,30 +84,5 @@ public final class ReadOnlyStore implements Closeable {
       DurableFiles.deleteRecursively(temporaryDirectory);
       throw e;
     }
-  }
-
-  /** Copies again if a running device's checkpoint modified the database meanwhile. */
-  private static void copyFiles(Path directory, Path copyDirectory) throws IOException {
-    Path database = directory.resolve(Database.FILE_NAME);
-    for (int attempt = 0; attempt < MAX_COPY_ATTEMPTS; attempt++) {
-      long modifiedMillis = database.toFile().lastModified();
-      for (String name :
-          List.of(CommitLog.FILE_NAME, Database.FILE_NAME, Database.JOURNAL_FILE_NAME)) {
-        if (Files.exists(directory.resolve(name))) {
-          Files.copy(
-              directory.resolve(name),
-              copyDirectory.resolve(name),
-              StandardCopyOption.REPLACE_EXISTING);
-        }
-      }
-      if (modifiedMillis == database.toFile().lastModified()) {
-        return;
-      }
-    }
-    throw createBusyError(directory);
-  }
-
-  private static IOException createBusyError(Path directory) {
-    return new IOException(directory + " keeps changing; stop or freeze its device first");
   }
 }

@@ -22,7 +22,7 @@ final class RecordScanner {
     byte[] readValue() throws IOException;
   }
 
-  private static final int PAGE_BYTES = Database.PAGE_BYTES;
+  private static final int PAGE_BYTES = Format2Database.PAGE_BYTES;
   private static final int MAX_LOCAL_BYTES = PAGE_BYTES - 35;
   private static final int MIN_LOCAL_BYTES = (PAGE_BYTES - 12) * 32 / 255 - 23;
   private static final int OVERFLOW_BYTES = PAGE_BYTES - Integer.BYTES;

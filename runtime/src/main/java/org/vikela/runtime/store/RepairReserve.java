@@ -15,7 +15,7 @@ final class RepairReserve {
 
   private static final int BLOCK_BYTES = 256 << 10;
 
-  /** Covers the schema, the journal and a new log. */
+  /** Covers a new log, and the nodes that a repair copies. */
   private static final long BASE_BYTES = 2 << 20;
 
   /** The file never takes this last part of the disk, which commits need. */
@@ -29,15 +29,15 @@ final class RepairReserve {
     this.directory = directory;
   }
 
-  /** Extends the file, as far as there is space, to hold a new database and a checkpoint. */
-  void extendFile(long databaseBytes, long logBytes) throws IOException {
+  /** Extends the file, as far as there is space, for a repair of the database and a checkpoint. */
+  void extendFile(long repairBytes, long logBytes) throws IOException {
     long spareBytes = files.getUsableBytes(directory) - MIN_USABLE_BYTES;
     if (spareBytes <= 0) {
       return;
     }
     try (FilePort.Handle file = files.openFile(directory.resolve(FILE_NAME), true)) {
       long length = file.getLength();
-      long targetBytes = Math.min(length + spareBytes, BASE_BYTES + databaseBytes + 2 * logBytes);
+      long targetBytes = Math.min(length + spareBytes, BASE_BYTES + repairBytes + 2 * logBytes);
       // A file system that compresses would allocate nothing for zeros.
       Random random = new Random(length);
       for (; length < targetBytes; length += BLOCK_BYTES) {

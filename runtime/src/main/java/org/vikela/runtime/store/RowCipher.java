@@ -38,14 +38,14 @@ final class RowCipher {
   byte[] encryptValue(StoreKey storedKey, byte[] value) {
     return aead == null || !StoreEncryption.hasSecretValues(storedKey.tableId())
         ? value
-        : aead.encryptBytes(KeyTable.encodeKey(storedKey), value);
+        : aead.encryptBytes(KeyEncoding.encodeKey(storedKey), value);
   }
 
   /** Returns null if {@code storedValue} fails authentication. */
   byte @Nullable [] decryptValue(StoreKey storedKey, byte[] storedValue) {
     return aead == null || !StoreEncryption.hasSecretValues(storedKey.tableId())
         ? storedValue
-        : aead.decryptBytes(KeyTable.encodeKey(storedKey), storedValue);
+        : aead.decryptBytes(KeyEncoding.encodeKey(storedKey), storedValue);
   }
 
   int getOverheadBytes(int tableId) {

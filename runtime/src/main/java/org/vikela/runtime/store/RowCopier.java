@@ -26,7 +26,6 @@ final class RowCopier implements TableMigration.RowWriter {
 
   RowCopier(SqliteStore target) {
     this.target = target;
-    target.disableStructureCheck();
   }
 
   /** Copies the rows of {@code source}, and links the chunk files that need no encryption. */

@@ -21,7 +21,7 @@ record RowMirrors(Entries entries) {
   static @Nullable StoreKey findOwnerKey(Row row) {
     byte[] key = row.key().bytes();
     if (row.key().tableId() == InternalRows.TABLE_ID && key[0] == InternalRows.MIRROR_PREFIX) {
-      return KeyTable.decodeKey(Arrays.copyOfRange(key, 1, key.length - Short.BYTES));
+      return KeyEncoding.decodeKey(Arrays.copyOfRange(key, 1, key.length - Short.BYTES));
     }
     return row.descriptor().isBlob() && StoreRedundancy.hasMirroredValues(row.key().tableId())
         ? row.key()
@@ -70,7 +70,7 @@ record RowMirrors(Entries entries) {
 
   private static StoreKey encodeSliceKey(StoreKey key, int sliceIndex) {
     ByteWriter writer = new ByteWriter().writeFixed(InternalRows.MIRROR_PREFIX, 1);
-    writer.writeRaw(KeyTable.encodeKey(key)).writeFixed(sliceIndex, Short.BYTES);
+    writer.writeRaw(KeyEncoding.encodeKey(key)).writeFixed(sliceIndex, Short.BYTES);
     return new StoreKey(InternalRows.TABLE_ID, writer.toByteArray());
   }
 }

@@ -26,7 +26,7 @@ import org.vikela.runtime.store.port.FilePort;
 import org.vikela.runtime.store.port.StorePorts;
 
 /**
- * A {@link Store} in one directory: a SQLite database behind a commit log, and a file for each
+ * A {@link Store} in one directory: a {@link Database} behind a commit log, and a file for each
  * large value. Rows pass through a {@link RowCipher}. A commit of small values costs one fdatasync.
  * One thread at a time uses it. An I/O failure other than a full disk or damaged data is an {@link
  * UncheckedIOException} and leaves the last commit's outcome unknown: the host must close the
@@ -207,9 +207,15 @@ public final class SqliteStore implements Store, AutoCloseable {
     }
   }
 
+  /** Returns whether {@link #reserveLogSpace} has been called before, and would now do nothing. */
+  public boolean hasLogSpace(int byteCount) {
+    return logOverrunBytes > 0
+        && isLogPrepared(Math.min(byteCount, entries.getLog().getUsedBytes()), 0);
+  }
+
   /**
-   * From now on, holds the disk space that repairing this store would need. That about doubles the
-   * space of its rows, so a host whose disk is not shared with other apps does without.
+   * From now on, holds the disk space that a repair or an erasure needs on a full disk. A host
+   * whose disk is not shared with other apps does without.
    */
   public void keepRepairReserve() {
     space.enableReserve();
@@ -279,14 +285,13 @@ public final class SqliteStore implements Store, AutoCloseable {
         row -> visitor.visitRow(row.key(), row.descriptor().fileId(), row.value()));
   }
 
-  /** See {@link Entries#disableStructureCheck}. */
-  void disableStructureCheck() {
-    entries.disableStructureCheck();
-  }
-
   /** Moves the logged rows to the database. */
   void checkpointLog() {
-    runOperation(() -> entries.checkpointLog(List.of()));
+    runOperation(
+        () -> {
+          entries.getLog().syncRecords();
+          entries.checkpointLog(List.of());
+        });
   }
 
   /**
@@ -441,14 +446,19 @@ public final class SqliteStore implements Store, AutoCloseable {
     }
   }
 
+  private boolean isLogPrepared(int byteCount, int overrunBytes) {
+    return !entries.isCheckpointDue(byteCount, overrunBytes)
+        && entries.getLog().hasAllocatedSpace(byteCount + CommitLog.RESERVE_BYTES);
+  }
+
   /** Does a due checkpoint and extends the log, as far as the disk has space. */
   private void prepareLog(int byteCount, int overrunBytes) throws IOException {
-    boolean checkpointDue = entries.isCheckpointDue(byteCount, overrunBytes);
-    if (!checkpointDue && entries.getLog().hasAllocatedSpace(byteCount + CommitLog.RESERVE_BYTES)) {
+    if (isLogPrepared(byteCount, overrunBytes)) {
       return;
     }
     try {
-      if (checkpointDue) {
+      if (entries.isCheckpointDue(byteCount, overrunBytes)) {
+        entries.getLog().syncRecords();
         space.claimSpace(() -> entries.checkpointLog(List.of()));
       }
       space.claimSpace(() -> entries.getLog().allocateSpace(byteCount + CommitLog.RESERVE_BYTES));

@@ -198,7 +198,7 @@ final class StoreMigrator {
         visitor ->
             source.scanRows(
                 0,
-                KeyTable.END_TABLE_ID,
+                KeyEncoding.END_TABLE_ID,
                 (key, fileId, value) -> {
                   if (!replacedTableIds.contains(key.tableId())) {
                     visitor.visitRow(key, fileId, value);

@@ -23,25 +23,26 @@ import org.vikela.runtime.store.port.StorePorts;
 final class StoreRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
 
-  /** Bounds the start-up time. A larger database's blobs are verified only as they are read. */
-  private static final long MAX_VERIFIED_DATABASE_BYTES = 64 << 20;
-
   private final StorePorts ports;
   private final Path directory;
-  private final DatabaseSalvage salvage;
   private final RepairReserve reserve;
 
   StoreRecovery(StorePorts ports, Path directory) {
     this.ports = ports;
     this.directory = directory;
-    salvage = new DatabaseSalvage(ports, directory);
     reserve = new RepairReserve(ports.files(), directory);
   }
 
   Entries openEntries() throws IOException {
     if (Files.notExists(directory.resolve(Database.FILE_NAME)) && !findLogSalt().isPresent()) {
       CommitLog.createEmptyLog(ports.files(), directory);
-      salvage.createEmptyDatabase();
+      DatabaseHeader header =
+          DatabaseHeader.create(DatabaseHeader.FORMAT_VERSION, new SecureRandom().nextLong());
+      DatabaseCreator.createDatabase(ports.files(), directory, header, visitor -> {});
+    }
+    Format2Converter converter = new Format2Converter(ports, directory);
+    if (converter.isRequired()) {
+      converter.convertDatabase(chooseLogSalt());
     }
     try {
       return loadEntries(false, 0);
@@ -56,9 +57,10 @@ final class StoreRecovery {
    * @param usedLogBytes the length of the records that the log is known to have had
    */
   Entries rebuildEntries(int usedLogBytes) throws IOException {
-    LOG.warn("The store in {} is damaged, and is being rebuilt", directory);
+    LOG.warn("The store in {} is damaged, and is being repaired", directory);
     reserve.releaseSpace();
-    salvage.rebuildDatabase(findLogSalt().orElseGet(new SecureRandom()::nextLong));
+    DatabaseSalvage.repairDatabase(
+        ports.files(), directory.resolve(Database.FILE_NAME), chooseLogSalt());
     return loadEntries(true, usedLogBytes);
   }
 
@@ -121,15 +123,21 @@ final class StoreRecovery {
       damage.add(StoreDamage.UNKNOWN_ROWS);
     }
     List<StoreKey> lostKeys = new ArrayList<>();
-    if (isRebuilt || entries.getDatabase().measureFileBytes() <= MAX_VERIFIED_DATABASE_BYTES) {
-      entries.getDatabase().verifyStructure();
+    if (isRebuilt || entries.getDatabase().isSmall()) {
       lostKeys.addAll(entries.listDamagedDatabaseKeys());
-      // A blob that SQLite does not return may still be intact in the file.
-      Database.requireIntact(isRebuilt || lostKeys.isEmpty());
+    } else {
+      // Opening the store reads these rows before any caller can handle damage to their leaves.
+      entries.getDatabase().findRow(InternalRows.WRAPPED_KEY);
+      entries.getDatabase().findRow(InternalRows.PENDING_ERASURE);
     }
     lostKeys.addAll(entries.listDamagedLogKeys());
     lostKeys.forEach(key -> damage.add(StoreDamage.ofRow(key)));
     return damage;
+  }
+
+  /** Returns the salt for a database that has lost its own. */
+  private long chooseLogSalt() throws IOException {
+    return findLogSalt().orElseGet(new SecureRandom()::nextLong);
   }
 
   private OptionalLong findLogSalt() throws IOException {

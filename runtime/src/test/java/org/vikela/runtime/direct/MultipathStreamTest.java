@@ -17,6 +17,9 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -27,6 +30,7 @@ import org.vikela.runtime.driver.DaemonThreads;
 
 class MultipathStreamTest {
   private final ResourceScope resources = new ResourceScope();
+  private final BlockingQueue<Segment> controlSegments = new LinkedBlockingQueue<>();
 
   @AfterEach
   void closeResources() {
@@ -97,6 +101,20 @@ class MultipathStreamTest {
   }
 
   @Test
+  void controlSegmentArrivesThoughThePeerHasSilentlyLeftTheWifiPath() throws Exception {
+    List<Connection> base = openConnectedPair();
+    MultipathStream owner = startStream(base.get(0));
+    startStream(base.get(1));
+    owner.addWifiPath(openConnectedPair().get(0));
+
+    owner.sendSegment(new Segment(Segment.GROUP_OFFER));
+
+    assertThat(controlSegments.poll(2, TimeUnit.MINUTES))
+        .extracting(Segment::type)
+        .isEqualTo(Segment.GROUP_OFFER);
+  }
+
+  @Test
   void readTimesOutOnASilentPath() throws IOException {
     InputStream input = startStream(openConnectedPair().get(0)).openInput(1_000);
 
@@ -120,7 +138,9 @@ class MultipathStreamTest {
           public void onBearerChanged(Bearer bearer) {}
 
           @Override
-          public void onControlSegment(Segment segment) {}
+          public void onControlSegment(Segment segment) {
+            controlSegments.add(segment);
+          }
         });
     return stream;
   }

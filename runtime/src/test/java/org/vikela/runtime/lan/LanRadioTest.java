@@ -2,7 +2,6 @@ package org.vikela.runtime.lan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -12,19 +11,19 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -39,6 +38,7 @@ import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.platform.ScanMode;
 
 class LanRadioTest {
+  private static final int STOPPED_ADDRESS = 77;
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final InetSocketAddress FREE_PORT = new InetSocketAddress(LOOPBACK, 0);
 
@@ -82,47 +82,25 @@ class LanRadioTest {
     assertOneWorkingLink();
   }
 
+  /** The kernel of a stopped process still accepts connections. */
   @Test
-  void uplinkCarriesChangedAdvertsAndTheServersDial() throws Exception {
-    second.radio.close();
-    second = startSite();
-    first.takeEvent(RadioEvent.AdvertHeard.class);
-
-    second.executeCommand(new RadioCommand.SetAdvert(new byte[] {8}, AdvertInterval.MILLIS_100));
-    RadioEvent.AdvertHeard advert =
-        await()
-            .until(
-                () -> first.takeEvent(RadioEvent.AdvertHeard.class),
-                heard -> heard.payload()[0] == 8);
-    first.executeCommand(new RadioCommand.Connect(advert.address()));
-
-    assertThat(first.takeEvent(RadioEvent.LinkOpened.class))
-        .matches(opened -> opened.initiator() && opened.uplink());
-    assertThat(second.takeEvent(RadioEvent.LinkOpened.class))
-        .matches(opened -> !opened.initiator() && opened.uplink());
-  }
-
-  @Test
-  void everyAcceptedUplinkHasALinkAtOnce() throws Exception {
-    first.setScan(ScanMode.OFF);
-    List<Peer> sites = new ArrayList<>();
-    try {
-      while (sites.size() < Uplinks.MAX_UPLINKS) {
-        sites.add(startSite());
-      }
-      Set<Integer> addresses = new HashSet<>();
-      while (addresses.size() < sites.size()) {
-        addresses.add(first.takeEvent(RadioEvent.AdvertHeard.class).address());
+  void peerThatNeverAnswersHoldsNoDial() throws Exception {
+    LanSockets stopped = LanSockets.bindSockets(FREE_PORT, 1);
+    try (ServerSocket listener = stopped.tcp();
+        DatagramSocket udp = stopped.udp()) {
+      first.setScan(ScanMode.LOW_POWER);
+      byte[] advert =
+          new Datagram(STOPPED_ADDRESS, Datagram.UNICAST_ADVERT, new byte[] {9}).encode();
+      udp.send(new DatagramPacket(advert, advert.length, first.getSocketAddress()));
+      while (first.takeEvent(RadioEvent.AdvertHeard.class).address() != STOPPED_ADDRESS) {
+        udp.send(new DatagramPacket(advert, advert.length, first.getSocketAddress()));
       }
 
-      addresses.forEach(address -> first.executeCommand(new RadioCommand.Connect(address)));
+      first.executeCommand(new RadioCommand.Connect(STOPPED_ADDRESS));
 
-      for (Peer site : sites) {
-        assertThat(site.takeEvent(RadioEvent.LinkOpened.class).uplink()).isTrue();
-      }
-      assertThat(first.events).noneMatch(RadioEvent.ConnectFailed.class::isInstance);
-    } finally {
-      sites.forEach(site -> site.radio.close());
+      long linkId = first.takeEvent(RadioEvent.LinkOpened.class).linkId();
+      assertThat(first.takeEvent(RadioEvent.LinkClosed.class).linkId()).isEqualTo(linkId);
+      listener.accept().close();
     }
   }
 
@@ -171,45 +149,6 @@ class LanRadioTest {
     }
   }
 
-  /** The server's echo of a keepalive is queued behind the frames of a slow link. */
-  @Test
-  void uplinkStaysUpWhileItsLinkMovesBytes() throws Exception {
-    try (ServerSocket server = new ServerSocket(0, 2, LOOPBACK)) {
-      second.radio.close();
-      second =
-          new Peer(
-              new LanSettings(
-                  FREE_PORT,
-                  List.of(),
-                  List.of(new InetSocketAddress(LOOPBACK, server.getLocalPort())),
-                  InetAddress::getAllByName));
-      try (Socket control = server.accept()) {
-        byte[] advert = new Datagram(1, Datagram.UNICAST_ADVERT, new byte[] {7}).encode();
-        control.getOutputStream().write(advert.length);
-        control.getOutputStream().write(advert);
-        second.takeEvent(RadioEvent.AdvertHeard.class);
-        second.executeCommand(new RadioCommand.Connect(1));
-        try (Socket link = server.accept()) {
-          link.getOutputStream()
-              .write(ByteBuffer.allocate(13).put((byte) 1).putLong(0).putInt(9_000).array());
-
-          await()
-              .during(Uplink.TIMEOUT_MILLIS + 2_000, TimeUnit.MILLISECONDS)
-              .atMost(1, TimeUnit.MINUTES)
-              .until(
-                  () -> {
-                    link.getOutputStream().write(0);
-                    return true;
-                  });
-          control.setSoTimeout(100);
-
-          assertThatThrownBy(control.getInputStream()::readAllBytes)
-              .isInstanceOf(SocketTimeoutException.class);
-        }
-      }
-    }
-  }
-
   @Test
   void foreignTrafficIsIgnored() throws Exception {
     InetSocketAddress target = first.getSocketAddress();
@@ -250,7 +189,6 @@ class LanRadioTest {
             new LanSettings(
                 FREE_PORT,
                 List.of(InetSocketAddress.createUnresolved("clinic", first.radio.getPort())),
-                List.of(),
                 host ->
                     switch (lookupCount.incrementAndGet()) {
                       case 1 -> throw new UnknownHostException(host);
@@ -310,13 +248,6 @@ class LanRadioTest {
     return true;
   }
 
-  /** Starts a radio with an uplink to the first. */
-  private Peer startSite() throws IOException {
-    return new Peer(
-        new LanSettings(
-            FREE_PORT, List.of(), List.of(first.getSocketAddress()), InetAddress::getAllByName));
-  }
-
   private static byte[] createRandomBytes(int length) {
     byte[] bytes = new byte[length];
     new Random(length).nextBytes(bytes);
@@ -325,8 +256,12 @@ class LanRadioTest {
 
   private void assertOneWorkingLink() {
     byte[] frame = createRandomBytes(Frame.MAX_UNICAST_BYTES);
-    RadioEvent.LinkOpened firstEnd = first.takeEvent(RadioEvent.LinkOpened.class);
-    RadioEvent.LinkOpened secondEnd = second.takeEvent(RadioEvent.LinkOpened.class);
+    await()
+        .atMost(1, TimeUnit.MINUTES)
+        .pollInterval(2, TimeUnit.MILLISECONDS)
+        .until(() -> Stream.of(first, second).filter(Peer::probeLinks).toList().size() == 2);
+    RadioEvent.LinkOpened firstEnd = first.takeWorkingLink();
+    RadioEvent.LinkOpened secondEnd = second.takeWorkingLink();
     assertThat(firstEnd.initiator()).isNotEqualTo(secondEnd.initiator());
 
     first.executeCommand(
@@ -340,6 +275,7 @@ class LanRadioTest {
   private static final class Peer {
     final BlockingQueue<RadioEvent> events = new LinkedBlockingQueue<>();
     final LanRadio radio;
+    private final Map<Long, RadioEvent.LinkOpened> openedById = new HashMap<>();
 
     Peer(List<InetSocketAddress> peers) throws IOException {
       this(new LanSettings(FREE_PORT, peers));
@@ -361,6 +297,30 @@ class LanRadioTest {
 
     void executeCommand(RadioCommand command) {
       radio.executeCommand(command);
+    }
+
+    /** Sends a frame on each new link, and returns whether one has arrived from the peer. */
+    boolean probeLinks() {
+      boolean received = events.stream().anyMatch(RadioEvent.FramesReceived.class::isInstance);
+      while (events.stream().anyMatch(RadioEvent.LinkOpened.class::isInstance)) {
+        RadioEvent.LinkOpened opened = takeEvent(RadioEvent.LinkOpened.class);
+        openedById.put(opened.linkId(), opened);
+        executeCommand(
+            new RadioCommand.Send(opened.linkId(), List.of(new Frame(new byte[1], 0, 0)), false));
+      }
+      return received;
+    }
+
+    /** Returns the link of the peer's probe, once that of a refused dial has closed. */
+    RadioEvent.LinkOpened takeWorkingLink() {
+      RadioEvent.LinkOpened working =
+          Objects.requireNonNull(
+              openedById.remove(takeEvent(RadioEvent.FramesReceived.class).linkId()));
+      for (RadioEvent.LinkOpened refused : openedById.values()) {
+        assertThat(refused.initiator()).isTrue();
+        assertThat(takeEvent(RadioEvent.LinkClosed.class).linkId()).isEqualTo(refused.linkId());
+      }
+      return working;
     }
 
     <T> T takeEvent(Class<T> type) {

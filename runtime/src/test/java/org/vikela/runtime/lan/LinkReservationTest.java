@@ -31,6 +31,7 @@ class LinkReservationTest {
   }
 
   private boolean addLink(int address, Socket socket, boolean initiator) {
-    return links.addLink(address, socket, new SocketStream(socket, false), initiator, true) != null;
+    return links.addLink(address, socket, SocketStream.ofCallee(socket, false), initiator, true)
+        != null;
   }
 }

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.ContactGraph;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Gathering;
 import org.vikela.scenario.Scenario;
@@ -25,11 +26,16 @@ import org.vikela.scenario.Scenario;
  */
 public final class RequestBound {
   private final Scenario scenario;
+  private final List<Contact> contacts;
   private final TransferLimits limits;
   private final List<FileRequest> scoredRequests;
 
   public RequestBound(Scenario scenario, TransferLimits limits) {
     this.scenario = scenario;
+    contacts =
+        new ContactGraph(scenario.devices().size(), scenario.contacts(), List.of())
+            .addUplinks(scenario.coverage(), scenario.header())
+            .contacts();
     this.limits = limits;
     scoredRequests =
         scenario.requests().stream()
@@ -118,7 +124,7 @@ public final class RequestBound {
   }
 
   private List<Contact> listCrossingContacts(int[] groups) {
-    return scenario.contacts().stream()
+    return contacts.stream()
         .filter(contact -> groups[contact.deviceA()] != groups[contact.deviceB()])
         .toList();
   }

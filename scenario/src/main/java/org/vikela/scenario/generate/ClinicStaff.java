@@ -33,7 +33,7 @@ final class ClinicStaff {
     this.recipe = recipe;
     inShifts = recipe.hasShifts();
     devices = new ArrayList<>(population.devices);
-    if (recipe.isSet(Parameter.FACILITIES)) {
+    if (recipe.hasFacilities()) {
       for (List<Integer> phones : population.clinicPhones) {
         String facilityId = "facility-" + phones.get(0);
         phones.forEach(phone -> devices.set(phone, devices.get(phone).withFacility(facilityId)));

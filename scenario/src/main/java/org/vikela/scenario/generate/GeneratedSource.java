@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Publication;
 import org.vikela.scenario.ScenarioHeader;
@@ -16,6 +18,8 @@ record GeneratedSource(
     ScenarioHeader header,
     Consumer<Consumer<Contact>> contacts,
     List<Attendance> attendances,
+    Consumer<Consumer<Coverage>> coverage,
+    Consumer<Consumer<NarrowbandLink>> links,
     Consumer<Consumer<Note>> notes,
     FileTraffic files,
     Consumer<Consumer<Fault>> faults)
@@ -33,6 +37,16 @@ record GeneratedSource(
   @Override
   public void forEachAttendance(Consumer<Attendance> consumer) {
     attendances.forEach(consumer);
+  }
+
+  @Override
+  public void forEachCoverage(Consumer<Coverage> consumer) {
+    coverage.accept(consumer);
+  }
+
+  @Override
+  public void forEachLink(Consumer<NarrowbandLink> consumer) {
+    links.accept(consumer);
   }
 
   @Override

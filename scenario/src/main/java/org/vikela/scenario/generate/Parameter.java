@@ -50,7 +50,23 @@ public enum Parameter {
   FACILITIES(
       0,
       0,
-      "Make each clinic a facility: together (visitors meet every phone) or shifts (they meet the one on duty)."),
+      "Make each clinic a facility: together (visitors meet every phone), shifts (they meet the one on duty) or none (default: together for province and nation, else none)."),
+  BETWEEN_DISTRICTS_PERCENT(
+      0,
+      100,
+      "Percentage of the urgent notes that go to or come from the national hospital, or go to another district's hospital; only with over 40 villages (default: 5)."),
+  HUBS(
+      1,
+      16,
+      "Number of hubs; also gives hospitals, clinics and posts mains power (default: 1 with a signal or gateways, else none)."),
+  SIGNAL_PERCENT(
+      0,
+      100,
+      "Percentage of the clinics, markets and villages that have a place with mobile data; above 0, every hospital has it."),
+  GATEWAY_PERCENT(
+      0,
+      100,
+      "Percentage of the villages whose post has a narrowband modem; above 0, every clinic and hospital has one."),
   FAULTS(0, 10_000_000, "Number of random faults in the first three quarters of the run."),
   FAULT_KINDS(0, 0, "Comma-separated kinds of random faults (default: all)."),
   CACHE_BYTES(0, 1L << 50, "File store size of every device that publishes nothing."),
@@ -64,6 +80,7 @@ public enum Parameter {
   static final String WAYPOINT_MOBILITY = "waypoint";
   static final String STAFF_TOGETHER = "together";
   static final String STAFF_IN_SHIFTS = "shifts";
+  static final String NO_FACILITIES = "none";
 
   private final long minimum;
   private final long maximum;
@@ -98,7 +115,8 @@ public enum Parameter {
   public String normalizeValue(String text) {
     return switch (this) {
       case MOBILITY -> parseChoice(toString(), text, List.of(ROUTINE_MOBILITY, WAYPOINT_MOBILITY));
-      case FACILITIES -> parseChoice(toString(), text, List.of(STAFF_TOGETHER, STAFF_IN_SHIFTS));
+      case FACILITIES ->
+          parseChoice(toString(), text, List.of(STAFF_TOGETHER, STAFF_IN_SHIFTS, NO_FACILITIES));
       case FAULT_KINDS ->
           parseFaultKinds(text).stream().map(FaultKind::toString).collect(Collectors.joining(","));
       default -> Long.toString(parseInteger(text));

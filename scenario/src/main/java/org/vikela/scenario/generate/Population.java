@@ -1,7 +1,9 @@
 package org.vikela.scenario.generate;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.vikela.scenario.DeviceSpec;
@@ -11,6 +13,7 @@ final class Population {
   static final int VILLAGES_PER_CLINIC = 5;
   static final int VILLAGES_PER_MARKET = 10;
   static final int VILLAGES_PER_HOSPITAL = 40;
+  private static final String HAMLET = "hamlet";
   private static final int FACILITY_MEMBER_COUNT = 3;
   private static final int MIN_WORKERS_PER_VILLAGE = 5;
   private static final double VILLAGE_SIZE_SIGMA = 0.3;
@@ -41,17 +44,20 @@ final class Population {
     population.addVillages(recipe.getVillageCount());
     population.addWorkers(recipe.getDeviceCount());
     for (int index = 0; index < recipe.getInt(Parameter.HAMLET_SIZE, 0); index++) {
-      population.hamletWorkers.add(population.addDevice("hamlet", "worker"));
+      population.hamletWorkers.add(population.addDevice(HAMLET, "worker"));
     }
     population.addClinicPhones(
-        recipe.getInt(
-            Parameter.CLINIC_PHONES,
-            recipe.isSet(Parameter.FACILITIES) ? FACILITY_MEMBER_COUNT : 1));
+        recipe.getInt(Parameter.CLINIC_PHONES, recipe.hasFacilities() ? FACILITY_MEMBER_COUNT : 1));
+    population.assignDistricts();
     return population;
   }
 
   int getNationalHospital() {
     return villages.get(0).hospital();
+  }
+
+  boolean hasDistricts() {
+    return villages.size() > VILLAGES_PER_HOSPITAL;
   }
 
   /** Partitions the villages into consecutive groups of at most {@code groupSize}. */
@@ -100,6 +106,22 @@ final class Population {
       villages.add(
           new Village(name, post, supervisor, clinic, courier, hospital, new ArrayList<>()));
     }
+  }
+
+  /** Each hospital has a district, if there are several. The national hospital is in none. */
+  private void assignDistricts() {
+    Map<String, String> districtsByVillage = new HashMap<>();
+    for (int index = 0; hasDistricts() && index < villages.size(); index++) {
+      Village village = villages.get(index);
+      String district = "district-" + index / VILLAGES_PER_HOSPITAL;
+      districtsByVillage.put(village.name(), district);
+      if (village.hospital() != getNationalHospital()) {
+        districtsByVillage.put(devices.get(village.hospital()).village(), district);
+      }
+    }
+    districtsByVillage.put(HAMLET, districtsByVillage.getOrDefault(villages.get(0).name(), ""));
+    devices.replaceAll(
+        device -> device.withDistrict(districtsByVillage.getOrDefault(device.village(), "")));
   }
 
   private void addClinicPhones(int phoneCount) {

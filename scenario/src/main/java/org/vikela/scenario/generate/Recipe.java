@@ -93,6 +93,12 @@ public record Recipe(Preset preset, Map<Parameter, String> overrides) {
         : TrafficSpec.Releases.DEFAULT;
   }
 
+  boolean hasFacilities() {
+    return isSet(Parameter.FACILITIES)
+        ? !Parameter.NO_FACILITIES.equals(overrides.get(Parameter.FACILITIES))
+        : preset.villageCount > Population.VILLAGES_PER_HOSPITAL;
+  }
+
   boolean hasShifts() {
     return Parameter.STAFF_IN_SHIFTS.equals(overrides.get(Parameter.FACILITIES));
   }

@@ -79,19 +79,34 @@ public final class ScenarioGenerator {
             headerFactory.apply(disruptions.getDevices()),
             contacts,
             markets.attendances,
+            consumer ->
+                new MobileSignal(recipe, population, consumer)
+                    .emitCoverage(contacts, markets.attendances),
+            consumer -> new Gateways(recipe, population, consumer).emitLinks(),
             consumer -> {
               Consumer<Note> filter =
                   disruptions.filterNotes(note -> consumer.accept(staff.assignDestination(note)));
+              DistrictReferrals referrals = new DistrictReferrals(recipe, population);
               new NoteTraffic(population, traffic)
                   .addAttendeeNotes(
                       markets.listFirstAttendances(), recipe.getInt(Parameter.MARKET_NOTES, 0))
-                  .emitNotes(note -> filter.accept(staff.assignSender(note)));
+                  .emitNotes(
+                      note -> filter.accept(staff.assignSender(referrals.assignAddresses(note))));
             },
             files,
             consumer -> disruptions.emitFaults(faults, consumer));
-    return recipe.isSet(Parameter.TURNOVER_PERCENT) || recipe.isSet(Parameter.REPLACED_PERCENT)
-        ? new TurnoverSource(source, new Turnover(recipe, disruptions.getDevices()), headerFactory)
-        : source;
+    if (recipe.isSet(Parameter.TURNOVER_PERCENT) || recipe.isSet(Parameter.REPLACED_PERCENT)) {
+      source =
+          new RenumberedSource(
+              source, new Turnover(recipe, disruptions.getDevices()), headerFactory);
+    }
+    if (recipe.isSet(Parameter.HUBS)
+        || recipe.isSet(Parameter.SIGNAL_PERCENT)
+        || recipe.isSet(Parameter.GATEWAY_PERCENT)) {
+      Hubs hubs = new Hubs(recipe.getInt(Parameter.HUBS, 1), source.getHeader().devices());
+      source = new RenumberedSource(source, hubs, headerFactory);
+    }
+    return source;
   }
 
   private static void validateDays(Recipe recipe) {

@@ -53,6 +53,8 @@ public record TraceTraffic(long seed, double notesPerDeviceDay, OptionalInt titl
             durationMicros, Math.min(WEEK_MICROS, durationMicros / 4), population.devices),
         contacts::forEach,
         List.of(),
+        consumer -> {},
+        consumer -> {},
         consumer -> new NoteTraffic(population, spec).emitNotes(consumer),
         new FileTraffic(population, spec),
         consumer -> {});

@@ -17,7 +17,7 @@ import org.vikela.scenario.Micros;
  * Draws who leaves and whose handset is replaced. A position is a device index of the scenario
  * without turnover. Its successor has a new id, and is enrolled when its first device is revoked.
  */
-final class Turnover {
+final class Turnover implements Renumbering {
   private static final Set<String> PERSONAL_ROLES = Set.of("worker", "supervisor", "courier");
 
   private final List<DeviceSpec> devices;
@@ -40,6 +40,7 @@ final class Turnover {
               String id = first.role() + "-" + unsorted.size();
               unsorted.add(
                   Population.sampleDevice(clocks, id, first.village(), first.role())
+                      .withDistrict(first.district())
                       .withEnrolledMicros(timeMicros));
             });
     sampleTimes(recipe, Parameter.REPLACED_PERCENT, positions)
@@ -70,15 +71,13 @@ final class Turnover {
             .toArray();
   }
 
-  /** Returns all devices, in order of enrolment. */
-  List<DeviceSpec> getDevices() {
+  @Override
+  public List<DeviceSpec> getDevices() {
     return devices;
   }
 
-  /**
-   * Returns the device that has {@code position} at {@code timeMicros}, or a facility's new index.
-   */
-  int findIndex(int position, long timeMicros) {
+  @Override
+  public int findIndex(int position, long timeMicros) {
     if (position >= firstIndexes.length) {
       return position - firstIndexes.length + devices.size();
     }

@@ -12,9 +12,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
@@ -37,13 +39,14 @@ final class DirectorySource implements ScenarioSource {
   static List<DeviceSpec> readDevices(Path directory) {
     PlaceNames villages = new PlaceNames();
     PlaceNames facilityNames = new PlaceNames();
+    PlaceNames districts = new PlaceNames();
     Map<String, Integer> memberCounts = new HashMap<>();
     Map<String, DeviceSpec> devices = new LinkedHashMap<>();
     forEachRow(
         directory,
         Table.DEVICES,
         row -> {
-          DeviceSpec device = RowParser.parseDevice(row, villages, facilityNames);
+          DeviceSpec device = RowParser.parseDevice(row, villages, facilityNames, districts);
           if (devices.put(device.id(), device) != null) {
             throw row.createFieldError("device_id", "is a duplicate");
           } else if (memberCounts.containsKey(device.id())) {
@@ -82,6 +85,42 @@ final class DirectorySource implements ScenarioSource {
     PlaceNames places = new PlaceNames();
     forEachRow(
         directory, Table.GATHERINGS, row -> consumer.accept(parser.parseAttendance(row, places)));
+  }
+
+  @Override
+  public void forEachCoverage(Consumer<Coverage> consumer) {
+    boolean hasHub = header.devices().stream().anyMatch(DeviceSpec::hub);
+    forEachRow(
+        directory,
+        Table.COVERAGE,
+        row -> {
+          if (!hasHub) {
+            throw row.createFieldError(
+                "device_id",
+                "has coverage, but no device of devices.csv has yes in the column hub");
+          }
+          consumer.accept(parser.parseCoverage(row));
+        });
+  }
+
+  @Override
+  public void forEachLink(Consumer<NarrowbandLink> consumer) {
+    PlaceNames channels = new PlaceNames();
+    Map<String, Long> channelRates = new HashMap<>();
+    forEachRow(
+        directory,
+        Table.LINKS,
+        row -> {
+          NarrowbandLink link = parser.parseLink(row, channels);
+          long expectedRate =
+              channelRates.computeIfAbsent(link.channel(), channel -> link.bitsPerSecond());
+          if (link.bitsPerSecond() != expectedRate) {
+            throw row.createFieldError(
+                "bits_per_s",
+                "differs from " + expectedRate + " in an earlier row with this channel");
+          }
+          consumer.accept(link);
+        });
   }
 
   @Override

@@ -9,13 +9,16 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.Destinations;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FaultKind;
 import org.vikela.scenario.FileRequest;
+import org.vikela.scenario.Installation;
 import org.vikela.scenario.Lifecycle;
 import org.vikela.scenario.Micros;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
@@ -23,9 +26,11 @@ import org.vikela.scenario.Publication;
 /** Converts and validates the rows of each table. */
 final class RowParser {
   static final String VILLAGE_SEPARATOR = "|";
+  static final String YES = "yes";
 
   private static final long MAX_METERS = 100_000_000;
   private static final long MAX_BYTES = 1L << 50;
+  private static final long MAX_BITS_PER_S = 1_000_000;
 
   // The limits of a device, checked here so that the error names the line.
   static final int MAX_FACILITY_MEMBERS = 64;
@@ -56,7 +61,8 @@ final class RowParser {
     devices.forEach(device -> villages.add(villageNames.resolveName(device.village())));
   }
 
-  static DeviceSpec parseDevice(CsvRow row, PlaceNames villages, PlaceNames facilities) {
+  static DeviceSpec parseDevice(
+      CsvRow row, PlaceNames villages, PlaceNames facilities, PlaceNames districts) {
     return new DeviceSpec(
         row.getName("device_id", MAX_NAME_LENGTH),
         villages.resolveName(row.getName("village", MAX_NAME_LENGTH)),
@@ -71,7 +77,25 @@ final class RowParser {
         parseLifecycle(row),
         row.hasValue("facility")
             ? facilities.resolveName(row.getName("facility", MAX_NAME_LENGTH))
+            : "",
+        parseInstallation(row),
+        row.hasValue("district")
+            ? districts.resolveName(row.getName("district", MAX_NAME_LENGTH))
             : "");
+  }
+
+  private static Installation parseInstallation(CsvRow row) {
+    boolean mains = isAffirmed(row, "mains");
+    if (!isAffirmed(row, "hub")) {
+      return mains ? Installation.MAINS : Installation.BATTERY;
+    } else if (row.hasValue("mains") && !mains) {
+      throw row.createFieldError("mains", "contradicts hub: a hub has no energy budget");
+    }
+    return Installation.HUB;
+  }
+
+  private static boolean isAffirmed(CsvRow row, String column) {
+    return row.hasValue(column) && row.getChoice(column, List.of(YES, "no")).equals(YES);
   }
 
   private static Lifecycle parseLifecycle(CsvRow row) {
@@ -101,10 +125,7 @@ final class RowParser {
   Contact parseContact(CsvRow row) {
     long startMicros = row.getMicros("start_s");
     int deviceA = getDevice(row, "device_a");
-    int deviceB = getDevice(row, "device_b");
-    if (deviceA == deviceB) {
-      throw row.createFieldError("device_b", "equals device_a");
-    }
+    int deviceB = getSecondDevice(row, deviceA);
     long bytesPerSecond =
         row.hasValue("bytes_per_s")
             ? Math.round(row.getNumber("bytes_per_s", 1, MAX_BYTES))
@@ -127,6 +148,28 @@ final class RowParser {
     return new Attendance.Position(
         row.getNumber("x_m", -MAX_METERS, MAX_METERS),
         row.getNumber("y_m", -MAX_METERS, MAX_METERS));
+  }
+
+  Coverage parseCoverage(CsvRow row) {
+    long startMicros = row.getMicros("start_s");
+    return new Coverage(
+        startMicros,
+        getEndMicros(row, startMicros),
+        getDevice(row, "device_id"),
+        Math.round(row.getNumber("bytes_per_s", 1, MAX_BYTES)));
+  }
+
+  NarrowbandLink parseLink(CsvRow row, PlaceNames channels) {
+    long startMicros = row.getMicros("start_s");
+    int deviceA = getDevice(row, "device_a");
+    return new NarrowbandLink(
+        startMicros,
+        getEndMicros(row, startMicros),
+        deviceA,
+        getSecondDevice(row, deviceA),
+        channels.resolveName(row.getName("channel", MAX_NAME_LENGTH)),
+        Math.round(row.getNumber("bits_per_s", 1, MAX_BITS_PER_S)),
+        row.getNumber("loss_rate", 0, 1));
   }
 
   Note parseNote(CsvRow row) {
@@ -228,6 +271,14 @@ final class RowParser {
       throw row.createFieldError(column, "is an unknown device: it is not in devices.csv");
     }
     return index;
+  }
+
+  private int getSecondDevice(CsvRow row, int deviceA) {
+    int deviceB = getDevice(row, "device_b");
+    if (deviceA == deviceB) {
+      throw row.createFieldError("device_b", "equals device_a");
+    }
+    return deviceB;
   }
 
   private static long getEndMicros(CsvRow row, long startMicros) {

@@ -16,11 +16,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.Destinations;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Fault;
 import org.vikela.scenario.FileRequest;
 import org.vikela.scenario.Lifecycle;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
 import org.vikela.scenario.Publication;
@@ -66,6 +68,13 @@ public final class ScenarioWriter {
         Table.DEVICES, writer.header.devices()::forEach, ScenarioWriter::formatDevice);
     writer.writeTable(Table.CONTACTS, source::forEachContact, writer::formatContact);
     writer.writeTable(Table.GATHERINGS, source::forEachAttendance, writer::formatAttendance);
+    if (writer.header.devices().stream().anyMatch(DeviceSpec::hub)) {
+      writer.writeTable(Table.COVERAGE, source::forEachCoverage, writer::formatCoverage);
+    }
+    List<NarrowbandLink> links = source.loadLinks();
+    if (!links.isEmpty()) {
+      writer.writeTable(Table.LINKS, links::forEach, writer::formatLink);
+    }
     writer.writeTable(Table.NOTES, source::forEachNote, writer::formatNote);
     writer.writeTable(Table.FILES, source::forEachPublication, writer::formatPublication);
     writer.writeTable(Table.REQUESTS, source::forEachRequest, writer::formatRequest);
@@ -139,7 +148,10 @@ public final class ScenarioWriter {
         row.enrolledMicros() == 0 ? "" : formatSeconds(row.enrolledMicros()),
         row.facility(),
         formatOptionalTime(row.lifecycle().replacedMicros()),
-        formatOptionalTime(row.lifecycle().revokedMicros()));
+        formatOptionalTime(row.lifecycle().revokedMicros()),
+        row.hub() ? RowParser.YES : "",
+        row.mains() ? RowParser.YES : "",
+        row.district());
   }
 
   private static String formatOptionalTime(long timeMicros) {
@@ -166,6 +178,25 @@ public final class ScenarioWriter {
         row.place(),
         position == null ? "" : Double.toString(position.eastMeters()),
         position == null ? "" : Double.toString(position.northMeters()));
+  }
+
+  private List<String> formatCoverage(Coverage row) {
+    return List.of(
+        formatSeconds(row.startMicros()),
+        formatSeconds(row.endMicros()),
+        getId(row.device()),
+        Long.toString(row.bytesPerSecond()));
+  }
+
+  private List<String> formatLink(NarrowbandLink row) {
+    return List.of(
+        formatSeconds(row.startMicros()),
+        formatSeconds(row.endMicros()),
+        getId(row.deviceA()),
+        getId(row.deviceB()),
+        row.channel(),
+        Long.toString(row.bitsPerSecond()),
+        Double.toString(row.lossRate()));
   }
 
   private List<String> formatNote(Note row) {

@@ -16,9 +16,11 @@ enum Table {
   DEVICES(
       true,
       "device_id,village,role",
-      "clock_drift_ppm,clock_offset_s,cache_bytes,enrolled_s,facility,replaced_s,revoked_s"),
+      "clock_drift_ppm,clock_offset_s,cache_bytes,enrolled_s,facility,replaced_s,revoked_s,hub,mains,district"),
   CONTACTS(true, "start_s,end_s,device_a,device_b", "bytes_per_s"),
   GATHERINGS(false, "start_s,end_s,device_id,place", "x_m,y_m"),
+  COVERAGE(false, "start_s,end_s,device_id,bytes_per_s", ""),
+  LINKS(false, "start_s,end_s,device_a,device_b,channel,bits_per_s,loss_rate", ""),
   NOTES(false, "time_s,sender,destination,size_bytes,priority,ttl_s", ""),
   FILES(false, "time_s,file_id,publisher,size_bytes", "ttl_s,assigned_to,alert"),
   REQUESTS(false, "time_s,device_id,file_id,ttl_s", ""),

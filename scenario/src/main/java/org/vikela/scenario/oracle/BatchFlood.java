@@ -73,18 +73,38 @@ final class BatchFlood {
     second.openEdges.add(edge);
   }
 
-  /** Returns the union, without allocating if an operand is empty or both are the same array. */
+  /**
+   * Returns the union, which is an operand if that contains the other. A hub's component, which can
+   * have thousands of vertices, is therefore traversed only when it gains a query.
+   */
   private static long[] computeUnion(long[] first, long[] second) {
+    if (containsAll(second, first)) {
+      return second;
+    } else if (containsAll(first, second)) {
+      return first;
+    }
     long[] longer = first.length >= second.length ? first : second;
     long[] shorter = first.length >= second.length ? second : first;
-    if (shorter.length == 0 || isSameArray(first, second)) {
-      return longer;
-    }
     long[] union = longer.clone();
     for (int index = 0; index < shorter.length; index++) {
       union[index] |= shorter[index];
     }
     return union;
+  }
+
+  /** The last word of a bit set is never 0, so a longer one is no subset. */
+  private static boolean containsAll(long[] superset, long[] subset) {
+    if (isSameArray(superset, subset)) {
+      return true;
+    } else if (subset.length > superset.length) {
+      return false;
+    }
+    for (int index = subset.length - 1; index >= 0; index--) {
+      if ((subset[index] & ~superset[index]) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isSameArray(long[] first, long[] second) {

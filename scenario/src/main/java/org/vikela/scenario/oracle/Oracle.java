@@ -7,16 +7,18 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.vikela.scenario.ContactGraph;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.Destinations;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
 import org.vikela.scenario.ScenarioSource;
 
 /**
- * The upper bound for any router: data crosses every open contact, gathering and chain of them
- * instantly. A note to a facility arrives at its first member. Faults are ignored. Immutable and
- * thread-safe.
+ * The upper bound for any router: data crosses every open contact, gathering, uplink, narrowband
+ * link and chain of them instantly. A note to a facility arrives at its first member. Faults are
+ * ignored. Immutable and thread-safe.
  */
 public final class Oracle {
   /** The arrival time of data that does not arrive by its deadline. */
@@ -29,9 +31,13 @@ public final class Oracle {
   private final Destinations destinations;
   private final long durationMicros;
 
-  private Oracle(ContactGraph graph, ScenarioHeader header) {
+  private Oracle(
+      ContactGraph graph,
+      List<Coverage> coverage,
+      List<NarrowbandLink> links,
+      ScenarioHeader header) {
     durationMicros = header.durationMicros();
-    edgeIndex = new EdgeIndex(graph, durationMicros);
+    edgeIndex = new EdgeIndex(graph.addUplinks(coverage, header).addLinks(links), durationMicros);
     destinations = new Destinations(header.devices());
   }
 
@@ -39,12 +45,18 @@ public final class Oracle {
   public static Oracle of(Scenario scenario) {
     return new Oracle(
         new ContactGraph(scenario.devices().size(), scenario.contacts(), scenario.gatherings()),
+        scenario.coverage(),
+        scenario.links(),
         scenario.header());
   }
 
-  /** Loads all contacts of {@code source}, but no traffic, and returns their oracle. */
+  /**
+   * Loads all contacts, coverage and links of {@code source}, but no traffic, and returns their
+   * oracle.
+   */
   public static Oracle of(ScenarioSource source) {
-    return new Oracle(source.loadContactGraph(), source.getHeader());
+    return new Oracle(
+        source.loadContactGraph(), source.loadCoverage(), source.loadLinks(), source.getHeader());
   }
 
   /**

@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Installation;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioHeader;
@@ -30,6 +33,8 @@ import org.vikela.scenario.generate.Recipe;
 import org.vikela.scenario.generate.ScenarioGenerator;
 
 class ScenarioReaderTest {
+  private static final String LINK_HEADER =
+      "start_s,end_s,device_a,device_b,channel,bits_per_s,loss_rate\n";
   private static final String CONTACTS = "start_s,end_s,device_a,device_b\n1.5,2000,a,b\n";
   private static final Contact EXPECTED_CONTACT = new Contact(1_500_000, 2_000_000_000, 0, 1);
 
@@ -97,6 +102,58 @@ class ScenarioReaderTest {
             new Attendance(0, 4_000_000, 0, "well", new Attendance.Position(1.5, -2)),
             new Attendance(0, 9_000_000, 1, "well"),
             new Attendance(4_000_000, 9_000_000, 0, "well", new Attendance.Position(70, 0)));
+  }
+
+  @Test
+  void mergesEachDevicesCoverageAndClipsItToItsEnrolment() throws IOException {
+    writeFile(
+        "devices.csv",
+        "device_id,village,role,hub,mains,enrolled_s\na,v,r,no,Yes,\nh,v,r,yes,,\nb,v,r,,,5\n");
+    writeFile(
+        "coverage.csv",
+        "start_s,end_s,device_id,bytes_per_s\n4,9,a,20\n0,4,b,30\n1,4,a,10\n3,7,b,40\n");
+    Scenario scenario = loadScenario();
+    assertThat(scenario.devices())
+        .map(DeviceSpec::installation)
+        .containsExactly(Installation.MAINS, Installation.HUB, Installation.BATTERY);
+    assertThat(scenario.coverage())
+        .containsExactly(
+            new Coverage(1_000_000, 9_000_000, 0, 10), new Coverage(5_000_000, 7_000_000, 2, 40));
+  }
+
+  @Test
+  void rejectsCoverageWithoutAHub() throws IOException {
+    writeFile("coverage.csv", "start_s,end_s,device_id,bytes_per_s\n4,9,a,20\n");
+    assertRejected(":2: device_id 'a' has coverage, but no device of devices.csv has yes");
+  }
+
+  @Test
+  void keepsEachLinksLossRateWhereRowsOfAPairOverlap() throws IOException {
+    writeFile(
+        "links.csv", LINK_HEADER + "2,9,b,a,c,1200,0.5\n0,4,a,b,c,1200,0.1\n1,2,a,b,d,300,0\n");
+    assertThat(loadScenario().links())
+        .containsExactly(
+            new NarrowbandLink(0, 4_000_000, 0, 1, "c", 1200, 0.1),
+            new NarrowbandLink(1_000_000, 2_000_000, 0, 1, "d", 300, 0),
+            new NarrowbandLink(4_000_000, 9_000_000, 0, 1, "c", 1200, 0.5));
+  }
+
+  @Test
+  void rejectsAChannelWithTwoRates() throws IOException {
+    writeFile("links.csv", LINK_HEADER + "0,4,a,b,c,1200,0\n5,9,a,b,c,300,0\n");
+    assertRejected(":3: bits_per_s '300' differs from 1200");
+  }
+
+  @Test
+  void rejectsALossRateInPercent() throws IOException {
+    writeFile("links.csv", LINK_HEADER + "0,4,a,b,c,1200,10\n");
+    assertRejected(":2: loss_rate '10' is not between 0 and 1");
+  }
+
+  @Test
+  void rejectsAHubOnABattery() throws IOException {
+    writeFile("devices.csv", "device_id,village,role,hub,mains\na,v,r,yes,no\nb,v,r,,\n");
+    assertRejected(":2: mains 'no' contradicts hub");
   }
 
   @Test

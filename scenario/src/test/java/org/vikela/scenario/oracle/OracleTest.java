@@ -11,11 +11,14 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Gathering;
+import org.vikela.scenario.Installation;
+import org.vikela.scenario.NarrowbandLink;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioHeader;
@@ -41,10 +44,10 @@ class OracleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void matchesBruteForceFlooding(int seed) {
+  @CsvSource({"1,0", "2,0", "3,0", "4,0", "5,0", "6,0", "1,1", "2,1", "3,2", "4,3"})
+  void matchesBruteForceFlooding(int seed, int hubCount) {
     Random random = new Random(seed);
-    Scenario scenario = createRandomScenario(random, 15 * seed);
+    Scenario scenario = addHubs(createRandomScenario(random, 15 * seed), hubCount, random);
     int[][] neighbors = computeNeighborMasks(scenario);
     List<Note> notes =
         IntStream.range(0, 9_000)
@@ -129,6 +132,22 @@ class OracleTest {
         }
       }
     }
+    for (int hub = 0; hub < DEVICE_COUNT; hub++) {
+      if (scenario.devices().get(hub).hub()) {
+        for (Coverage row : scenario.coverage()) {
+          pairs.add(new Contact(row.startMicros(), row.endMicros(), row.device(), hub));
+        }
+        for (int laterHub = hub + 1; laterHub < DEVICE_COUNT; laterHub++) {
+          pairs.add(new Contact(0, DURATION + 1, hub, laterHub));
+        }
+      }
+    }
+    for (NarrowbandLink link : scenario.links()) {
+      if (link.lossRate() < 1) {
+        pairs.add(
+            new Contact(link.startMicros(), link.endMicros(), link.deviceA(), link.deviceB()));
+      }
+    }
     int[][] neighbors = new int[2 * DURATION][DEVICE_COUNT];
     for (Contact pair : pairs) {
       for (int time = (int) pair.startMicros(); time < pair.endMicros(); time++) {
@@ -137,6 +156,43 @@ class OracleTest {
       }
     }
     return neighbors;
+  }
+
+  /**
+   * Adds coverage and links, and makes hubs of the last {@code hubCount} devices. Coverage gives
+   * nothing without one.
+   */
+  private static Scenario addHubs(Scenario scenario, int hubCount, Random random) {
+    List<DeviceSpec> devices = new ArrayList<>(scenario.devices());
+    for (int hub = DEVICE_COUNT - hubCount; hub < DEVICE_COUNT; hub++) {
+      devices.set(hub, devices.get(hub).withInstallation(Installation.HUB));
+    }
+    List<Coverage> coverage = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      int start = random.nextInt(DURATION);
+      coverage.add(
+          new Coverage(start, start + random.nextInt(20), random.nextInt(DEVICE_COUNT), 1));
+    }
+    List<NarrowbandLink> links = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      int start = random.nextInt(DURATION);
+      int device = random.nextInt(DEVICE_COUNT - 1);
+      links.add(
+          new NarrowbandLink(
+              start, start + random.nextInt(20), device, device + 1, "c", 1, index % 3 / 2.0));
+    }
+    return new Scenario(
+        new ScenarioHeader(DURATION, 0, devices),
+        scenario.contacts(),
+        scenario.gatherings(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Coverage.sortAndMerge(coverage),
+        NarrowbandLink.sortAndTrim(links));
   }
 
   private static Scenario createRandomScenario(Random random, int contactCount) {

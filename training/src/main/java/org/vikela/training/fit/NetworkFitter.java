@@ -3,6 +3,7 @@ package org.vikela.training.fit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import org.vikela.core.routing.score.Network;
 
 /** Fits a network in place by AdamW. The result does not depend on the number of threads. */
@@ -18,10 +19,10 @@ public final class NetworkFitter {
   private final float weightDecay;
   private final SplittableRandom random;
   private final List<float[]> weights;
+  private IntPredicate isFitted = row -> true;
   private final List<float[]> firstMoments;
   private final List<float[]> secondMoments;
 
-  /** Gives the hidden layers of the empty {@code network} random weights. Its outputs stay 0. */
   public NetworkFitter(Network network, float weightDecay, SplittableRandom random) {
     this.weightDecay = weightDecay;
     this.network = network;
@@ -29,6 +30,21 @@ public final class NetworkFitter {
     weights = network.listRows();
     firstMoments = Gradient.createZeros(network).listRows();
     secondMoments = Gradient.createZeros(network).listRows();
+  }
+
+  /** Fixes every weight but those of the inputs from {@code firstInput}. */
+  public void freezeAllButInputs(int firstInput) {
+    int inputCount = network.getInputCount();
+    int linearRow = weights.size() - 1 - inputCount;
+    isFitted =
+        row -> {
+          int input = row < linearRow ? row : row - linearRow;
+          return input >= firstInput && input < inputCount;
+        };
+  }
+
+  /** Gives the hidden layers of an empty network random weights. Its outputs stay 0. */
+  public void randomizeHiddenLayers() {
     for (int layer : new int[] {Network.FIRST, Network.SECOND}) {
       float[][] matrix = network.matrices()[layer];
       for (float[] row : matrix) {
@@ -55,6 +71,9 @@ public final class NetworkFitter {
               .mapToObj(seed -> computeShard(examples, new SplittableRandom(seed)))
               .toList();
       for (int row = 0; row < weights.size(); row++) {
+        if (!isFitted.test(row)) {
+          continue;
+        }
         float[] sums = new float[weights.get(row).length];
         for (List<float[]> shard : shards) {
           Network.addScaled(sums, shard.get(row), 1);

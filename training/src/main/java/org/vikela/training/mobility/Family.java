@@ -20,7 +20,11 @@ public enum Family {
   /** Random moves between sites. */
   WAYPOINT,
   /** People who mix in one place for a few days. */
-  VENUE;
+  VENUE,
+  /** {@link #IRREGULAR} with mobile data in some places. */
+  IRREGULAR_SIGNAL,
+  /** {@link #WEEKLY} with mobile data in some places. */
+  WEEKLY_SIGNAL;
 
   public Scenario generateScenario(long seed) {
     Sampler sampler = new Sampler(seed, name());
@@ -29,7 +33,9 @@ public enum Family {
             .with(Parameter.TITLES, 0)
             .with(Parameter.MARKET_SIZE, sampler.nextInt(60, 400));
     return switch (this) {
-      case IRREGULAR, WEEKLY -> new RuralModel(sampler, this == WEEKLY).load();
+      case IRREGULAR, WEEKLY -> new RuralModel(sampler, this == WEEKLY, false).load();
+      case IRREGULAR_SIGNAL, WEEKLY_SIGNAL ->
+          new RuralModel(sampler, this == WEEKLY_SIGNAL, true).load();
       case DAILY -> ScenarioGenerator.generate(varyWard(ward, sampler)).load();
       case WAYPOINT -> ScenarioGenerator.generate(ward.with(Parameter.MOBILITY, "waypoint")).load();
       case VENUE -> VenueModel.generateScenario(sampler);

@@ -30,7 +30,7 @@ final class LocationSchedule {
   /** One part of a round trip. */
   record Stop(Place place, double hours) {}
 
-  private record Stay(int device, double startHour, double endHour) {}
+  record Stay(int device, double startHour, double endHour) {}
 
   private final Sampler sampler;
   private final int dayCount;
@@ -89,6 +89,10 @@ final class LocationSchedule {
         });
   }
 
+  Map<Place, List<Stay>> getStays() {
+    return stays;
+  }
+
   static long toMicros(double hours) {
     return Math.round(hours * Micros.PER_HOUR);
   }
@@ -127,7 +131,8 @@ final class LocationSchedule {
     return absence == null || absence.getValue() <= startHour;
   }
 
-  private NavigableMap<Double, Double> getAbsences(int device) {
+  /** Returns the end of each round trip of {@code device}, by its start. */
+  NavigableMap<Double, Double> getAbsences(int device) {
     return absences.computeIfAbsent(device, key -> new TreeMap<>());
   }
 }

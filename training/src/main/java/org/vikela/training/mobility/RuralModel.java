@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.vikela.scenario.Attendance;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.PlannedTrip;
@@ -37,8 +38,9 @@ final class RuralModel implements ScenarioSource {
   private final List<Integer> workdays;
   private final List<Note> notes;
   private final List<Contact> contacts;
+  private final List<Coverage> coverage;
 
-  RuralModel(Sampler sampler, boolean scheduled) {
+  RuralModel(Sampler sampler, boolean scheduled, boolean withSignal) {
     this.sampler = sampler;
     map = new RuralMap(sampler, scheduled);
     locations = new LocationSchedule(sampler, DAY_COUNT);
@@ -63,6 +65,8 @@ final class RuralModel implements ScenarioSource {
     }
     contacts = locations.drawContacts();
     notes = RuralTraffic.generateNotes(sampler, map, DAY_COUNT);
+    coverage =
+        withSignal ? SignalModel.generateCoverage(sampler, map, locations, DAY_COUNT) : List.of();
   }
 
   @Override
@@ -79,6 +83,11 @@ final class RuralModel implements ScenarioSource {
   @Override
   public void forEachAttendance(Consumer<Attendance> consumer) {
     locations.emitAttendances(consumer);
+  }
+
+  @Override
+  public void forEachCoverage(Consumer<Coverage> consumer) {
+    coverage.forEach(consumer);
   }
 
   @Override

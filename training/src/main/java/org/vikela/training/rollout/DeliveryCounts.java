@@ -2,7 +2,7 @@ package org.vikela.training.rollout;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.vikela.core.routing.score.Network;
+import org.vikela.core.routing.score.Scorer;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.Scenario;
 
@@ -11,7 +11,7 @@ public record DeliveryCounts(
     int dayCount, int floodDayCount, int horizonCount, int floodHorizonCount) {
   public static final DeliveryCounts NONE = new DeliveryCounts(0, 0, 0, 0);
 
-  public static DeliveryCounts routeUrgentNotes(MeetingLog log, Network network) {
+  public static DeliveryCounts routeUrgentNotes(MeetingLog log, Scorer scorer) {
     Scenario scenario = log.getScenario();
     Stream<Note> scored =
         scenario.notes().stream()
@@ -21,7 +21,7 @@ public record DeliveryCounts(
                         && scenario.header().isScored(note.timeMicros(), note.expiryMicros()));
     DeliveryCounts total = NONE;
     for (List<Note> notes : DestinationWindow.groupNotes(scored)) {
-      DestinationWindow window = new DestinationWindow(log, network, notes);
+      DestinationWindow window = new DestinationWindow(log, scorer, notes);
       Rollout rollout = new Rollout(window);
       for (Note note : notes) {
         int flood = rollout.startNote(note, Rollout.TOKEN_COUNT);

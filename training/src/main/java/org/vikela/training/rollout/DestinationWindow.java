@@ -9,8 +9,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.routing.estimate.Address;
-import org.vikela.core.routing.score.Network;
+import org.vikela.core.routing.score.Scorer;
+import org.vikela.core.routing.score.Split;
 import org.vikela.core.routing.score.TokenSplit;
+import org.vikela.core.routing.score.UplinkSplit;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 
@@ -24,17 +26,19 @@ final class DestinationWindow {
 
   private static final long SEND_PERIOD_MICROS = 7 * Micros.PER_DAY;
 
+  private static final UplinkSplit UPLINK_SPLIT = UplinkSplit.createForLimit(Rollout.TOKEN_COUNT);
+
   private final MeetingLog log;
-  private final Network network;
+  private final Scorer scorer;
   private final Address destination;
   private final int firstMeeting;
   private final int[] floodArrivals;
   private final @Nullable TokenSplit[] splits;
 
   /** Covers the horizons of {@code notes}, which have one destination. */
-  DestinationWindow(MeetingLog log, Network network, List<Note> notes) {
+  DestinationWindow(MeetingLog log, Scorer scorer, List<Note> notes) {
     this.log = log;
-    this.network = network;
+    this.scorer = scorer;
     destination = log.getAddress(notes.get(0).destination());
     LongSummaryStatistics times = notes.stream().mapToLong(Note::timeMicros).summaryStatistics();
     firstMeeting = log.findMeeting(times.getMin());
@@ -79,12 +83,35 @@ final class DestinationWindow {
   }
 
   /** Returns the split in which the device of {@code slot} is the giver. */
-  TokenSplit getSplit(int slot) {
+  Split getSplit(int slot) {
+    if (!log.isUplink(slot / 2)) {
+      return getScoredSplit(slot);
+    }
+    boolean near = log.isNear(slot / 2, destination.village());
+    return slot % 2 == 0
+        ? (giverCount, takerCount, timeCritical) ->
+            UPLINK_SPLIT.countTokensToUpload(giverCount, takerCount, near)
+        : (giverCount, takerCount, timeCritical) ->
+            near && giverCount > 0
+                ? UPLINK_SPLIT.countTokensToDownload(giverCount, takerCount, true)
+                : 0;
+  }
+
+  /** Returns whether {@code slot}, left with {@code ownCount} tokens, gets one from its peer. */
+  boolean isRefilled(int slot, int ownCount, int peerCount) {
+    if (log.isUplink(slot / 2)) {
+      return getSplit(slot ^ 1).countTokensToGive(peerCount, ownCount, true) > 0;
+    }
+    TokenSplit split = getScoredSplit(slot);
+    return split.taker().scoreNextToken(peerCount - 1) < split.giver().scoreNextToken(ownCount);
+  }
+
+  private TokenSplit getScoredSplit(int slot) {
     TokenSplit split = splits[slot / 2 - firstMeeting];
     if (split == null) {
       split =
           TokenSplit.scoreMeeting(
-              network, log.getAdvert(slot & ~1), log.getAdvert(slot | 1), destination);
+              scorer, log.getAdvert(slot & ~1), log.getAdvert(slot | 1), destination);
       splits[slot / 2 - firstMeeting] = split;
     }
     return slot % 2 == 0 ? split : split.swapSides();

@@ -51,6 +51,10 @@ public final class MeetingLog {
   private final int[] devices;
   private final int[] nextSlots;
   private final Advert[] adverts;
+  private final CoverageIndex coverage;
+
+  /** By meeting: the villages that the device of an uplink session serves. */
+  private final Map<Integer, List<Integer>> nearVillages = new HashMap<>();
 
   /** Runs the estimators, with {@code declaredShare} of the scenario's trips declared. */
   public MeetingLog(Scenario scenario, double declaredShare, SplittableRandom random) {
@@ -63,17 +67,18 @@ public final class MeetingLog {
       int village = getAddress(facility.members().get(0)).village();
       addresses.add(new Address(facility.index(), village, facility.members()));
     }
-    sessions = SessionSchedule.listSessions(scenario, random);
+    coverage = new CoverageIndex(scenario.coverage());
+    sessions = SessionSchedule.listSessions(scenario, coverage, random);
     devices =
         sessions.stream()
             .flatMapToInt(session -> IntStream.of(session.first(), session.second()))
             .toArray();
     nextSlots = new int[devices.length];
-    int[] laterSlots = new int[addresses.size()];
+    int[] laterSlots = new int[addresses.size() + 1];
     Arrays.fill(laterSlots, devices.length);
     for (int slot = devices.length - 1; slot >= 0; slot--) {
-      nextSlots[slot] = laterSlots[devices[slot]];
-      laterSlots[devices[slot]] = slot;
+      nextSlots[slot] = laterSlots[devices[slot] - SessionSchedule.HUB];
+      laterSlots[devices[slot] - SessionSchedule.HUB] = slot;
     }
     adverts = new Advert[devices.length];
     runEstimators(declareTrips(declaredShare, random));
@@ -95,6 +100,16 @@ public final class MeetingLog {
     return devices[slot];
   }
 
+  /** Returns whether the second slot of {@code meeting} is the hub's. Neither has an advert. */
+  boolean isUplink(int meeting) {
+    return devices[2 * meeting + 1] == SessionSchedule.HUB;
+  }
+
+  /** Returns whether the device of an uplink {@code meeting} serves {@code village}. */
+  boolean isNear(int meeting, int village) {
+    return nearVillages.getOrDefault(meeting, List.of()).contains(village);
+  }
+
   Advert getAdvert(int slot) {
     return adverts[slot];
   }
@@ -108,6 +123,12 @@ public final class MeetingLog {
   boolean isInRange(int meeting, int destination) {
     BitSet attendees = sessions.get(meeting).attendees();
     Address address = getAddress(destination);
+    long micros = getTimeMicros(meeting);
+    if (isUplink(meeting)
+        && (coverage.isOnline(destination, micros)
+            || address.members().stream().anyMatch(member -> coverage.isOnline(member, micros)))) {
+      return true;
+    }
     return attendees != null
         ? attendees.get(destination) || address.members().stream().anyMatch(attendees::get)
         : address.hasRecipient(devices[2 * meeting])
@@ -170,13 +191,18 @@ public final class MeetingLog {
   private void runMeeting(int meeting, List<Carrier> carriers) {
     SessionSchedule.Session session = sessions.get(meeting);
     Carrier first = carriers.get(session.first());
+    int minutes = (int) (session.timeMicros() / MINUTE_MICROS);
+    if (isUplink(meeting)) {
+      first.estimator.recordUplink(minutes);
+      nearVillages.put(meeting, first.estimator.listNearVillages(minutes));
+      return;
+    }
     Carrier second = carriers.get(session.second());
     int slot = 2 * meeting;
     adverts[slot] =
         first.createAdvert(session.timeMicros(), session.second(), session.firstNeighborCount());
     adverts[slot + 1] =
         second.createAdvert(session.timeMicros(), session.first(), session.secondNeighborCount());
-    int minutes = (int) (session.timeMicros() / MINUTE_MICROS);
     first.estimator.recordMeeting(minutes, adverts[slot], adverts[slot + 1]);
     second.estimator.recordMeeting(minutes, adverts[slot + 1], adverts[slot]);
   }
@@ -219,7 +245,12 @@ public final class MeetingLog {
       }
       estimator.setBusy(senders.isBusy(minutes));
       return estimator.createAdvert(
-          minutes, peer, new Situation(neighborCount, findTrip(trips, nowMicros)));
+          minutes,
+          peer,
+          new Situation(
+              neighborCount,
+              findTrip(trips, nowMicros),
+              coverage.isOnline(address.device(), nowMicros)));
     }
   }
 }

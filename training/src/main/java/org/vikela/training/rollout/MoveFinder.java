@@ -4,8 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.vikela.core.routing.score.CarrierInputs;
-import org.vikela.core.routing.score.Network;
-import org.vikela.core.routing.score.TokenSplit;
+import org.vikela.core.routing.score.Scorer;
 import org.vikela.scenario.Note;
 import org.vikela.training.fit.Example;
 
@@ -37,7 +36,7 @@ public final class MoveFinder {
   private final MeetingLog log;
   private final Rollout rollout;
   private final SplittableRandom random;
-  private final List<Example> examples;
+  private final List<MoveExample> examples;
 
   /** By meeting of the rollout: where a surplus that enters it delivers. */
   private final int[] surplusArrivals;
@@ -48,7 +47,8 @@ public final class MoveFinder {
   private int firstArrival;
   private int fallbackArrival;
 
-  private MoveFinder(DestinationWindow window, SplittableRandom random, List<Example> examples) {
+  private MoveFinder(
+      DestinationWindow window, SplittableRandom random, List<MoveExample> examples) {
     this.window = window;
     this.random = random;
     this.examples = examples;
@@ -58,9 +58,13 @@ public final class MoveFinder {
     deficitsCritical = new boolean[surplusArrivals.length];
   }
 
-  /** Routes a sample of the log's notes with {@code network}, and returns the moves that matter. */
-  public static List<Example> findMoves(MeetingLog log, Network network, SplittableRandom random) {
-    List<Example> examples = new ArrayList<>();
+  /**
+   * Routes a sample of the log's notes with {@code scorer}, and returns the moves that matter to
+   * the network with {@code inputCount} inputs.
+   */
+  public static List<Example> findMoves(
+      MeetingLog log, Scorer scorer, int inputCount, SplittableRandom random) {
+    List<MoveExample> examples = new ArrayList<>();
     for (List<Note> notes : DestinationWindow.groupNotes(log.getScenario().notes().stream())) {
       long urgentCount = notes.stream().filter(Note::urgent).count();
       if (urgentCount == 0
@@ -71,10 +75,11 @@ public final class MoveFinder {
           note ->
               !note.urgent() && random.nextInt(notes.size()) >= ROUTINE_PER_URGENT * urgentCount);
       MoveFinder finder =
-          new MoveFinder(new DestinationWindow(log, network, notes), random, examples);
+          new MoveFinder(new DestinationWindow(log, scorer, notes), random, examples);
       notes.forEach(finder::addMoves);
     }
-    return examples;
+    examples.removeIf(example -> example.better().inputs().length != inputCount);
+    return new ArrayList<>(examples);
   }
 
   /** The objective: mainly arrival within a day, then an early one, then one within three days. */
@@ -107,7 +112,7 @@ public final class MoveFinder {
       int slot = 2 * meetings[index];
       surplusArrivals[getIndex(slot)] = findSurplusArrival(advanceSurplus(slot));
       deficitsCritical[getIndex(slot)] = isDeficitCritical(advanceDeficit(slot));
-      if (meetings[index] < firstArrival) {
+      if (meetings[index] < firstArrival && !log.isUplink(meetings[index])) {
         addMove(note, slot);
         addMove(note, slot + 1);
       }
@@ -196,11 +201,10 @@ public final class MoveFinder {
     if (rollout.getMovableCount(slot) <= 0) {
       return rollout.getMovableCount(other) <= 0 ? NEVER : log.getNextSlot(other);
     }
-    TokenSplit split = window.getSplit(slot);
     boolean passed =
         rollout.getMovableCount(other) > 0
-            && split.taker().scoreNextToken(rollout.getTokenCount(other) - 1)
-                < split.giver().scoreNextToken(rollout.getTokenCount(slot) - 1);
+            && window.isRefilled(
+                slot, rollout.getTokenCount(slot) - 1, rollout.getTokenCount(other));
     return log.getNextSlot(passed ? other : slot);
   }
 

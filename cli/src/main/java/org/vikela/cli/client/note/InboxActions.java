@@ -106,6 +106,12 @@ final class InboxActions {
   private List<Long> deletedRepairedIndexes = new ArrayList<>();
 
   @ArgGroup(exclusive = false)
+  private @Nullable InboxStatusOptions status;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable InboxOnwardOptions onward;
+
+  @ArgGroup(exclusive = false)
   private @Nullable InboxExportOptions export;
 
   @Option(
@@ -134,6 +140,12 @@ final class InboxActions {
       JsonNode messageId = client.getJson("/v1/inbox/" + index).path("message_id");
       deleteEntry(
           command, client, index, messageId.isTextual() ? "?message_id=" + messageId.asText() : "");
+    }
+    if (status != null) {
+      status.setStatuses(command, client);
+    }
+    if (onward != null) {
+      onward.sendOnward(command, client);
     }
     if (export != null) {
       export.exportArchive(command, client);

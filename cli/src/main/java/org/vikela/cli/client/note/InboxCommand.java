@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
     footer = {
       "  vikela inbox -d devices/clinic --follow --json",
       "  vikela inbox -d devices/clinic --unread --urgent",
+      "  vikela inbox -d devices/clinic --set-status 41 --state arrived",
       "  vikela inbox -d devices/clinic --export notes.zip",
       "  vikela inbox -d devices/clinic --follow --cursor emr.cursor --webhook http://localhost:9000/in"
     })

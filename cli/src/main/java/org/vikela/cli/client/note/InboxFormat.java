@@ -22,7 +22,11 @@ final class InboxFormat {
                 entry.path("sender").asText(),
                 entry.path("sender_village").asText(),
                 String.join(", ", labels));
-    return NoteFormat.formatNote(client, "/v1/inbox/" + entry.path("index"), heading, entry);
+    return NoteFormat.formatNote(
+        client,
+        "/v1/inbox/" + entry.path("index"),
+        heading + StatusFormat.formatStatus(entry),
+        entry);
   }
 
   private static List<String> describeKind(JsonNode entry) {
@@ -33,7 +37,11 @@ final class InboxFormat {
     return switch (entry.path("kind").asText()) {
       case "gap" ->
           List.of(
-              "GAP: " + notes + (damaged ? " was lost to damaged storage" : " expired on the way"));
+              damaged && entry.has("accepted_as")
+                  ? "MOVED: " + notes + " is listed again"
+                  : "GAP: "
+                      + notes
+                      + (damaged ? " was lost to damaged storage" : " expired on the way"));
       case "elsewhere" -> List.of("ELSEWHERE: " + notes + " reached another member");
       case "deleted" -> List.of("DELETED: message " + entry.path("message_id").asText());
       default -> listLabels(entry);
@@ -65,13 +73,19 @@ final class InboxFormat {
           "QUARANTINED: check with the sender, then use --reject or --accept "
               + entry.path("index"));
     } else if (entry.has("set_aside")) {
-      JsonNode reason = entry.at("/set_aside/reason");
       labels.add(
           "SET ASIDE%s: remove the cause, then use --retry %s"
-              .formatted(
-                  reason.isMissingNode() ? "" : " (" + reason.asText() + ")", entry.path("index")));
+              .formatted(formatReason(entry.path("set_aside")), entry.path("index")));
+    } else if (entry.has("failing")) {
+      labels.add(
+          "FAILING%s: its sender's later notes wait, unless you use --skip %s"
+              .formatted(formatReason(entry.path("failing")), entry.path("index")));
     }
     return labels;
+  }
+
+  private static String formatReason(JsonNode mark) {
+    return mark.has("reason") ? " (" + mark.path("reason").asText() + ")" : "";
   }
 
   private static List<String> listLabels(JsonNode entry) {
@@ -93,14 +107,8 @@ final class InboxFormat {
     if (entry.has("in_reply_to") && !entry.has("retracts")) {
       labels.add("in reply to " + entry.path("in_reply_to").asText());
     }
-    if (entry.has("corrects")) {
-      labels.add("CORRECTS message " + entry.path("corrects").asText());
-    }
     if (entry.has("disputed_correction")) {
       labels.add("CORRECTION DISPUTED: see message " + entry.path("disputed_correction").asText());
-    }
-    if (entry.has("corrected_by")) {
-      labels.add("REPLACED by message " + entry.path("corrected_by").asText());
     }
     if (entry.has("missing_correction")) {
       labels.add("OUTDATED: its correction cannot be shown yet; check with the sender");

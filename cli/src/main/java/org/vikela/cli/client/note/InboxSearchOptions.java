@@ -5,11 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.HashSet;
+import java.util.Set;
 import org.vikela.cli.client.ClientCommand;
 import org.vikela.node.client.DeviceClient;
 import picocli.CommandLine.Option;
 
-/** The options of {@code inbox} that list matching entries, newest first. */
+/**
+ * The options of {@code inbox} that list matching entries: a patient's forms, and then the others,
+ * newest first.
+ */
 final class InboxSearchOptions {
   private static final int PAGE_SIZE = 256;
 
@@ -54,24 +59,11 @@ final class InboxSearchOptions {
   void printMatches(ClientCommand command, DeviceClient client) throws IOException {
     ListPrinter printer =
         new ListPrinter(command, "entries", shown -> InboxFormat.formatEntry(client, shown));
-    long remaining = limit;
-    String before = "";
-    JsonNode page;
-    do {
-      page =
-          client.getJson(
-              "/v1/inbox/search?"
-                  + encodeFilters()
-                  + "&before="
-                  + before
-                  + "&limit="
-                  + Math.min(remaining, PAGE_SIZE));
-      for (JsonNode entry : page.path("entries")) {
-        printer.printElement(entry);
-        remaining--;
-      }
-      before = page.path("next_before").asText();
-    } while (remaining > 0 && page.hasNonNull("next_before"));
+    Set<Long> printedIndexes = new HashSet<>();
+    if (!words.isBlank()) {
+      printPages(client, "patient", printer, printedIndexes);
+    }
+    JsonNode page = printPages(client, "any", printer, printedIndexes);
     printer.finishList("No entry matches.");
     command.printNotice(
         "The inbox has %s unread (%s urgent), %s undecided and %s set aside."
@@ -80,6 +72,31 @@ final class InboxSearchOptions {
                 page.path("unread_urgent_count"),
                 page.path("undecided_count"),
                 page.path("set_aside_count")));
+  }
+
+  /** Prints the matches that {@code printedIndexes} lacks, and returns the last page. */
+  private JsonNode printPages(
+      DeviceClient client, String match, ListPrinter printer, Set<Long> printedIndexes)
+      throws IOException {
+    String before = "";
+    JsonNode page;
+    do {
+      page =
+          client.getJson(
+              "/v1/inbox/search?%s&match=%s&before=%s&limit=%s"
+                  .formatted(
+                      encodeFilters(),
+                      match,
+                      before,
+                      Math.min(limit - printedIndexes.size(), PAGE_SIZE)));
+      for (JsonNode entry : page.path("entries")) {
+        if (printedIndexes.add(entry.path("index").asLong())) {
+          printer.printElement(entry);
+        }
+      }
+      before = page.path("next_before").asText();
+    } while (printedIndexes.size() < limit && page.hasNonNull("next_before"));
+    return page;
   }
 
   /** The device ignores a parameter with an empty value. */

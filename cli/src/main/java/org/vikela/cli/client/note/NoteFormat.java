@@ -44,10 +44,26 @@ final class NoteFormat {
     return (heading + "\n" + String.join("\n", lines).indent(4)).stripTrailing();
   }
 
-  /** Describes the author and the retraction of a received or sent {@code note}. */
+  /** Describes the author, retraction and correction of a received or sent {@code note}. */
   static List<String> listLabels(JsonNode note) {
     List<String> labels = new ArrayList<>();
-    if (note.has("author")) {
+    JsonNode origin = note.path("origin");
+    if (note.has("origin_warning")) {
+      labels.add(
+          "WARNING: the original referral is "
+              + note.path("origin_warning").asText().toUpperCase(Locale.ROOT));
+    }
+    if (origin.isObject()) {
+      labels.add(
+          "SENT ONWARD, first written by %s%s (%s) at %s, %s"
+              .formatted(
+                  origin.has("author") ? origin.path("author").asText() + " on " : "",
+                  origin.path("sender").asText(),
+                  origin.path("sender_village").asText(),
+                  origin.path("sender_clock").asText("an unknown time"),
+                  origin.path("verified").asBoolean() ? "signature verified" : "NOT VERIFIED"));
+      describeSenderStatus(origin).ifPresent(status -> labels.add("first " + status));
+    } else if (note.has("author")) {
       labels.add("stated author " + note.path("author").asText());
     }
     if (note.has("retracts")) {
@@ -55,6 +71,12 @@ final class NoteFormat {
     }
     if (note.has("retracted_by")) {
       labels.add("RETRACTED by message " + note.path("retracted_by").asText());
+    }
+    if (note.has("corrects")) {
+      labels.add("CORRECTS message " + note.path("corrects").asText());
+    }
+    if (note.has("corrected_by")) {
+      labels.add("REPLACED by message " + note.path("corrected_by").asText());
     }
     return labels;
   }

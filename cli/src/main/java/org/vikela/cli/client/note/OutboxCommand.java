@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
     description = "List sent notes and their states.",
     footer = {
       "  vikela outbox -d devices/amina",
+      "  vikela outbox -d devices/amina --follow-ups",
       "  vikela outbox -d devices/amina --overdue --json"
     })
 public final class OutboxCommand extends ClientCommand {
@@ -40,6 +41,18 @@ public final class OutboxCommand extends ClientCommand {
       description = "Only urgent notes that need escalation by other means.")
   private boolean overdue;
 
+  @Option(names = "--follow-ups", description = "Only notes with a follow-up that is not done.")
+  private boolean followUps;
+
+  @Option(
+      names = "--search",
+      paramLabel = "WORDS",
+      description = "Only notes that have these words.")
+  private @Nullable String search;
+
+  @Option(names = "--followed-up", description = "Mark the follow-up of MESSAGE_ID as done.")
+  private boolean followedUp;
+
   @Option(names = "--after", paramLabel = "INDEX", description = "Skip notes up to this index.")
   private long afterIndex;
 
@@ -56,19 +69,25 @@ public final class OutboxCommand extends ClientCommand {
       if (dismiss) {
         client.patchJson(path, Json.createObject().put("dismissed", true));
       }
+      if (followedUp) {
+        client.patchJson(path, Json.createObject().put("followed_up", true));
+      }
       if (delete) {
         client.deleteResource(path);
       }
       printResult(client.getJson(path), note -> OutboxFormat.formatWithContent(client, note));
       return 0;
-    } else if (dismiss || delete) {
-      throw new IllegalArgumentException("--dismiss and --delete need a MESSAGE_ID");
+    } else if (dismiss || delete || followedUp) {
+      throw new IllegalArgumentException("--followed-up, --dismiss and --delete need a MESSAGE_ID");
     }
     String query =
         "&limit="
             + PAGE_SIZE
             + "&overdue="
             + overdue
+            + "&follow_up="
+            + followUps
+            + (search == null ? "" : "&q=" + URLEncoder.encode(search, UTF_8))
             + (state == null ? "" : "&state=" + Json.formatEnum(state));
     ListPrinter printer = new ListPrinter(this, "messages", OutboxFormat::formatNote);
     JsonNode page;

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.vikela.cli.client.Terminal;
 import org.vikela.node.client.DeviceClient;
@@ -86,13 +88,50 @@ final class OutboxFormat {
         : history + "; MAY TAKE DAYS: escalate by other means";
   }
 
+  /** Returns a line for each thing that would speed up {@code note}. */
+  static List<String> listAdvice(JsonNode note) {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode visit : note.at("/advice/visits")) {
+      String reason =
+          switch (visit.path("reason").asText()) {
+            case "recipient" -> "its recipient";
+            case "relay" -> "which much of the village passes";
+            case "signal" -> "who has a faster way to a signal";
+            default -> "who has a faster way there";
+          };
+      lines.add(
+          "To speed it up, hand it over to %s (%s), %s."
+              .formatted(
+                  visit.at("/device/name").asText(),
+                  visit.at("/device/device_id").asText(),
+                  reason));
+    }
+    JsonNode signal = note.at("/advice/last_signal");
+    if (signal.isObject()) {
+      lines.add(
+          "To speed it up, find a signal. This device last had one"
+              + (signal.has("age_s")
+                  ? " about " + Terminal.formatSeconds(signal.path("age_s")) + " ago"
+                  : " at an unknown time")
+              + (signal.has("near") ? ", near " + signal.at("/near/name").asText() : "")
+              + ".");
+    }
+    return lines;
+  }
+
+  private static String formatWithAdvice(JsonNode note) {
+    return formatHeading(note)
+        + StatusFormat.formatStatus(note)
+        + listAdvice(note).stream().map(line -> "\n    " + line).collect(Collectors.joining());
+  }
+
   static String formatWithContent(DeviceClient client, JsonNode note) {
     return NoteFormat.formatNote(
-        client, "/v1/messages/" + note.path("message_id").asText(), formatHeading(note), note);
+        client, "/v1/messages/" + note.path("message_id").asText(), formatWithAdvice(note), note);
   }
 
   static String formatNote(JsonNode note) {
-    return formatHeading(note)
+    return formatWithAdvice(note)
         + note.path("attachments")
             .valueStream()
             .map(attachment -> "\n    " + NoteFormat.formatAttachment(attachment))

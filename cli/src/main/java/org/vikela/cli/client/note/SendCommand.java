@@ -173,6 +173,7 @@ public final class SendCommand extends ClientCommand {
       JsonNode note = client.getJson("/v1/messages/" + saved.path("message_id").asText());
       if (OutboxFormat.isUrgentAndPending(note)) {
         printNotice("No receipt yet; " + OutboxFormat.formatReceiptDelays(note));
+        OutboxFormat.listAdvice(note).forEach(this::printNotice);
       }
     } catch (IOException e) {
       // The note is saved, so the command must not fail.

@@ -32,7 +32,9 @@ public sealed interface Event {
 
   record RunEnded(int exitStatus, String output) implements Event {}
 
-  record FaultInjected(long timeMillis, String kind, long pid) implements Event {}
+  /** The signal can interrupt {@code devices}: those of a host, or all for a replayer. */
+  record FaultInjected(long timeMillis, String kind, long pid, List<String> devices)
+      implements Event {}
 
   /** The process of {@code devices} was launched or killed within the interval. */
   record ProcessDown(List<String> devices, long startMillis, long endMillis) implements Event {}

@@ -50,8 +50,8 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
 
   /**
    * A slow machine can cause a timeout, and a server may close an idle connection. A refused
-   * connection or a prompt 503 needs a process that is down, except the 503 of an upload that a
-   * fault interrupted.
+   * connection or a prompt 503 needs a process that is down. An interrupted upload needs that or a
+   * fault that rebooted its device, however long the call took.
    */
   private boolean hasCause(Event.CallFailed failure, List<Event.InboxRead> reads) {
     Event.Call call = failure.call();
@@ -59,9 +59,10 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
     return switch (failure.status()) {
       case 0 -> !isRefusedRead(failure) || mayBeDown(call, reads);
       case 503 ->
-          durationMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS >= STEP_TIMEOUT_MILLIS
-              || (isInterruptedUpload(failure) && wasRebootedByFault(call))
-              || mayBeDown(call, reads);
+          mayBeDown(call, reads)
+              || (isInterruptedUpload(failure)
+                  ? wasRebootedByFault(call)
+                  : durationMillis + ClientRecord.CLOCK_TOLERANCE_MILLIS >= STEP_TIMEOUT_MILLIS);
       case 507 ->
           record.selectEvents(Event.DiskMayFill.class).stream()
               .anyMatch(disk -> disk.devices().contains(call.device()));
@@ -93,12 +94,14 @@ record AvailabilityRules(ClientRecord record, NoteIndex notes) {
             .min(Comparator.comparingLong(status -> status.call().endMillis()));
     return !before.map(Event.StatusRead::epoch).equals(after.map(Event.StatusRead::epoch))
         && hasFaultBetween(
+            call.device(),
             before.map(Event.StatusRead::pacedMillis).orElse(0L) - MAX_FAULT_MILLIS,
             call.endMillis());
   }
 
-  private boolean hasFaultBetween(long startMillis, long endMillis) {
+  private boolean hasFaultBetween(String device, long startMillis, long endMillis) {
     return record.selectEvents(Event.FaultInjected.class).stream()
+            .filter(fault -> fault.devices().contains(device))
             .anyMatch(fault -> startMillis <= fault.timeMillis() && fault.timeMillis() <= endMillis)
         || record.selectEvents(Event.Snapshot.class).stream()
             .anyMatch(

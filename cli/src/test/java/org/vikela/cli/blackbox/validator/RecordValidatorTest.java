@@ -66,8 +66,9 @@ class RecordValidatorTest {
             RecordValidatorTest::loseUnreadDisk,
             freezeAfterReset(new CopyHeader(0, 0, 1, 3)),
             interruptUpload(17, 17, 2),
-            // The device's clock stood still until its replayer restarted.
+            // The device's clock stood still until its host resumed.
             interruptUpload(7, 7, 2),
+            failSlowUpload("the device is not running"),
             resolveAfterRecovery(10, EXPIRED),
             failCall(9, 0, "HttpTimeoutException"),
             failCall(21, 0, REFUSED),
@@ -123,15 +124,23 @@ class RecordValidatorTest {
             .setOutbox(10, "saved", "saved", "saved");
   }
 
-  /** An upload fails at 18 s. The device's epoch was 1 at 17 s. */
   private static Consumer<SampleRecord> interruptUpload(
       int faultSeconds, int deviceClockSeconds, long nextEpoch) {
+    return interruptUpload("b", faultSeconds, deviceClockSeconds, nextEpoch);
+  }
+
+  /** An upload to device b fails at 18 s. Its epoch was 1 at 17 s. */
+  private static Consumer<SampleRecord> interruptUpload(
+      String pausedDevice, int faultSeconds, int deviceClockSeconds, long nextEpoch) {
     return sample ->
         sample
             .addStatus("b", 17, 1, deviceClockSeconds)
             .addEvent(
                 new Event.FaultInjected(
-                    createCall("b", faultSeconds).startMillis(), "KILL_REPLAYER", 1))
+                    createCall("b", faultSeconds).startMillis(),
+                    "STOP_DEVICE",
+                    1,
+                    List.of(pausedDevice)))
             .addEvent(
                 new Event.CallFailed(
                     createCall("b", 18),
@@ -139,6 +148,17 @@ class RecordValidatorTest {
                     503,
                     "the upload was interrupted"))
             .addStatus("b", 19, nextEpoch, 19);
+  }
+
+  /** The call lasts longer than the wait for a step, and the device does not reboot. */
+  private static Consumer<SampleRecord> failSlowUpload(String detail) {
+    Event.Call call =
+        new Event.Call("b", createCall("b", 3).startMillis(), createCall("b", 18).endMillis());
+    return sample ->
+        sample
+            .addStatus("b", 2, 1, 2)
+            .addEvent(new Event.CallFailed(call, "POST /v1/files?name=title", 503, detail))
+            .addStatus("b", 19, 1, 19);
   }
 
   /** Note 4 is saved at 21 s, and still pending after the recovery has ended at 29 s. */
@@ -347,6 +367,9 @@ class RecordValidatorTest {
               interruptUpload(17, 17, 1),
               interruptUpload(7, 17, 2),
               interruptUpload(19, 17, 2),
+              // The fault is in another device's host; only the call's duration is unusual.
+              interruptUpload("a", 17, 17, 2),
+              failSlowUpload("the upload was interrupted"),
               failCall(9, 507, "").andThen(killDevice("b", 7)),
               failCall(9, 0, REFUSED).andThen(killDevice("a", 7)),
               // The device answered at 6 s.

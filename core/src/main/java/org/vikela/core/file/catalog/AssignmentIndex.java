@@ -15,6 +15,8 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
+import org.vikela.core.identity.Scope;
+import org.vikela.core.identity.ScopeSet;
 
 /**
  * The assignments of a catalog. Each applies to its title and to the versions that replace it later
@@ -23,7 +25,7 @@ import org.vikela.core.file.model.FileId;
  */
 public final class AssignmentIndex {
   /** {@code source} is as in {@link Assignment.Context}. */
-  private record Entry(long source, Assignment assignment) {}
+  private record Entry(long source, Scope scope, Assignment assignment) {}
 
   private final Set<Entry> entries = new HashSet<>();
 
@@ -51,9 +53,16 @@ public final class AssignmentIndex {
     return new ArrayList<>(getEntriesById().keySet());
   }
 
-  public VillageSet getVillages(FileId id) {
+  /** Returns the audience that the devices of {@code scope} see. */
+  public VillageSet getVillages(FileId id, Scope scope) {
+    return getVillages(id, ScopeSet.of(List.of(scope)));
+  }
+
+  public VillageSet getVillages(FileId id, ScopeSet scopes) {
+    List<Entry> visible = new ArrayList<>(listEntries(id));
+    visible.removeIf(entry -> !scopes.containsScope(entry.scope()));
     Map<Long, Long> superseded = new HashMap<>();
-    for (Entry entry : listEntries(id)) {
+    for (Entry entry : visible) {
       Assignment.Context context = entry.assignment().context();
       if (context != null) {
         context
@@ -61,7 +70,7 @@ public final class AssignmentIndex {
             .forEach((source, revision) -> superseded.merge(source, revision, Math::max));
       }
     }
-    return listEntries(id).stream()
+    return visible.stream()
         .filter(
             entry -> entry.assignment().revision() > superseded.getOrDefault(entry.source(), 0L))
         .map(entry -> entry.assignment().villages())
@@ -95,7 +104,7 @@ public final class AssignmentIndex {
     if (assignment.context() != null && assignment.context().restated()) {
       return;
     }
-    entries.add(new Entry(signer.nonce() + assignment.id().word0(), assignment));
+    entries.add(new Entry(signer.nonce() + assignment.id().word0(), signer.getScope(), assignment));
     if (assignment.context() == null) {
       contextFreeRevisions.merge(assignment.id(), assignment.revision(), Math::max);
     }

@@ -1,40 +1,37 @@
 package org.vikela.core.file.catalog;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Scope;
+import org.vikela.core.identity.ScopeSet;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Timers;
 
 /** The titles that a device knows of. An ended title stays, so that old news cannot revive it. */
 public final class Catalog {
-  /**
-   * Added to the revision of a statement that ends a listing, so that concurrent edits do not
-   * revive it.
-   */
-  static final long END_REVISION_INCREMENT = 1_000;
-
-  /** Bounds the size of a statement. A listing that it omits stays unordered. */
-  private static final int MAX_EARLIER_LISTINGS = 16;
-
   private final Kernel kernel;
   private final int ownIndex;
   private final PublisherLogs logs;
   private final RetractionCounts retractionCounts;
   private final WithdrawnTitles withdrawnTitles;
   private final Confirmation confirmation;
+  private final CatalogSigner signer;
   private final Timers.Timer expiryTimer;
   private final List<Title> titles = new ArrayList<>();
   private final KeyOrder keyOrder = new KeyOrder();
@@ -44,9 +41,11 @@ public final class Catalog {
   private final NameRevisions nameRevisions = new NameRevisions();
   private final OwnVersions ownVersions = new OwnVersions(this::getTitle, this::isOwnLog);
   private final Requirements requirements = new Requirements(titles, versions);
+  private final Map<ScopeSet, TitleIndex> indexes = new HashMap<>();
+  private final Set<Scope> removedScopes = new HashSet<>();
   private long changeCount;
   private Consumer<Title> listener = title -> {};
-  private @Nullable TitleIndex index;
+
   private long nextExpiryMicros = Long.MAX_VALUE;
 
   public Catalog(Kernel kernel, Membership membership) {
@@ -60,6 +59,7 @@ public final class Catalog {
             kernel, membership, suspensions, this::applyEntries, retractionCounts::addSuspended);
     kernel.addAgeListener(this::onDowntimeProved);
     ownIndex = membership.getSelf().index();
+    signer = new CatalogSigner(this, ownIndex, nameRevisions, requirements);
     boolean entriesLost = !logs.loadPages() || kernel.isFencedAtBoot();
     withdrawnTitles.finishLoad();
     confirmation = new Confirmation(kernel, retractionCounts, withdrawnTitles, entriesLost);
@@ -74,6 +74,14 @@ public final class Catalog {
     return logs;
   }
 
+  public CatalogSigner getSigner() {
+    return signer;
+  }
+
+  public CatalogScopes getScopes() {
+    return logs.getScopes();
+  }
+
   /** Returns every title, by slot. */
   public List<Title> getTitles() {
     return Collections.unmodifiableList(titles);
@@ -83,7 +91,7 @@ public final class Catalog {
     return titles.get(slot);
   }
 
-  private Title getTitle(Listing listing) {
+  Title getTitle(Listing listing) {
     return Objects.requireNonNull(findTitle(listing.statement().descriptor().id()));
   }
 
@@ -123,12 +131,43 @@ public final class Catalog {
     return log.publisherIndex() == ownIndex && log.incarnation() == kernel.getIncarnation();
   }
 
-  /** Returns the current titles in key order, which devices with equal logs agree on. */
-  public TitleIndex getIndex() {
-    if (index == null) {
-      index = new TitleIndex(keyOrder.listSlots(), titles.size());
+  /** Returns the titles of {@code scopes} in key order, which devices with equal logs agree on. */
+  public TitleIndex getIndex(ScopeSet scopes) {
+    return indexes.computeIfAbsent(
+        scopes,
+        key ->
+            new TitleIndex(
+                Arrays.stream(keyOrder.listSlots())
+                    .filter(slot -> scopes.containsAny(titles.get(slot).getScopes()))
+                    .toArray(),
+                titles.size()));
+  }
+
+  /**
+   * Deletes the logs of {@code scope} with this step's commit, and reloads. Other sessions can read
+   * them until then.
+   */
+  public void removeScope(Scope scope) {
+    if (kernel.hasSpareSpace() && removedScopes.add(scope)) {
+      kernel.getTransaction().runBeforeNextCommit(() -> deleteLogs(scope));
+      kernel.requestReload();
     }
-    return index;
+  }
+
+  /** Lowers the counter's records too, so that no retraction looks forgotten. */
+  private void deleteLogs(Scope scope) {
+    for (Title title : titles) {
+      if (title.getRetractionCount(scope) > 0) {
+        retractionCounts.addRetractions(title, -title.getRetractionCount(scope));
+        withdrawnTitles.removeTitle(title);
+      }
+    }
+    logs.getHeads().keySet().stream()
+        .filter(log -> log.getScope().equals(scope))
+        .flatMap(log -> logs.listEntries(log).stream())
+        .filter(entry -> logs.getSuspensions().isSuspended(entry.log(), entry.getSequence()))
+        .forEach(retractionCounts::removeSuspended);
+    logs.deletePages(scope);
   }
 
   /**
@@ -183,6 +222,11 @@ public final class Catalog {
     return required;
   }
 
+  /** Returns the live listings that the required names of {@code dependent} stand for. */
+  public List<Listing> listRequiredListings(Listing dependent) {
+    return requirements.listLiveFiles(dependent);
+  }
+
   /** Returns whether {@code title} is unusable because a file that it requires has ended. */
   public boolean hasEndedRequirement(Title title) {
     return requirements.hasEndedRequirement(title);
@@ -210,53 +254,6 @@ public final class Catalog {
         && ownVersions.isPublishedLast(listing, listNamedListings(ownIndex, listing.name()));
   }
 
-  /** Lists a title in this device's log for {@code ttlMicros} from now. */
-  public void publishTitle(
-      FileDescriptor descriptor,
-      Labels labels,
-      long ttlMicros,
-      List<String> requiredNames,
-      int optionalNameCount) {
-    List<Long> hashes = requiredNames.stream().map(Listing::hashName).collect(Collectors.toList());
-    Title known = findTitle(descriptor.id());
-    List<Long> earlierKeys = known == null ? List.of() : listOverriddenKeys(known, labels.name());
-    appendListing(descriptor, labels, ttlMicros, hashes, optionalNameCount, earlierKeys);
-  }
-
-  /** Repeats this device's {@code listing} as a live one, with {@code labels} of the same name. */
-  public void relabelListing(Listing listing, Labels labels) {
-    TitleStatement previous = listing.statement();
-    appendListing(
-        previous.descriptor(),
-        labels,
-        getRemainingMicros(listing),
-        previous.requiredNameHashes(),
-        previous.optionalNameCount(),
-        listing.isLive() ? previous.earlierListingKeys() : List.of());
-  }
-
-  /** Withdraws any publisher's {@code listing}. */
-  public void withdrawListing(Listing listing, String reason) {
-    retractListing(listing, null, "", reason);
-  }
-
-  /** Replaces any publisher's {@code listing} with this device's listing of another title. */
-  public void replaceListing(Listing listing, FileId successorId, String successorName) {
-    retractListing(listing, successorId, listing.hasName(successorName) ? "" : successorName, "");
-  }
-
-  /** Signs an assignment, unless an equal one is in force. */
-  public void assignTitle(FileId id, VillageSet villages) {
-    if (!assignments.getVillages(id).equals(villages)) {
-      logs.appendStatement(assignments.createAssignment(id, villages));
-    }
-  }
-
-  /** Appends {@code alert}, which expires {@code extensionMicros} after its signed lifetime. */
-  public void publishAlert(AlertStatement alert, long extensionMicros) {
-    logs.appendStatement(alert, extensionMicros);
-  }
-
   /** Returns at least 1, or {@link PublishOptions#NO_EXPIRY}. */
   public long getRemainingMicros(Listing listing) {
     return listing.expiryMicros() == PublishOptions.NO_EXPIRY
@@ -264,129 +261,11 @@ public final class Catalog {
         : Math.max(1, listing.expiryMicros() - kernel.getClock().getAgeMicros());
   }
 
-  private void appendListing(
-      FileDescriptor descriptor,
-      Labels labels,
-      long ttlMicros,
-      List<Long> nameHashes,
-      int optionalNameCount,
-      List<Long> earlierListingKeys) {
-    Title title = findTitle(descriptor.id());
-    Listing previous = title == null ? null : title.findListing(ownIndex, labels.name());
-    logs.appendStatement(
-        new TitleStatement(
-            descriptor,
-            labels,
-            getNextRevision(descriptor),
-            ttlMicros,
-            null,
-            nameHashes,
-            "",
-            null,
-            getWithdrawalCount(descriptor),
-            previous == null ? 0 : previous.retractionCount(),
-            "",
-            List.of(),
-            title == null ? List.of() : title.listWithdrawalKeys(),
-            getNextNameRevision(descriptor.id(), labels.name()),
-            optionalNameCount,
-            earlierListingKeys));
-  }
-
-  private void retractListing(
-      Listing listing, @Nullable FileId replacedBy, String successorName, String reason) {
-    TitleStatement previous = listing.statement();
-    FileDescriptor descriptor = previous.descriptor();
-    boolean own = listing.getPublisherIndex() == ownIndex;
-    List<Long> remainingKeys =
-        getTitle(listing).getListings().stream()
-            .filter(other -> other.isLive() && !other.equals(listing))
-            .map(Listing::getStatementKey)
-            .collect(Collectors.toList());
-    boolean titleWithdrawn = replacedBy == null && remainingKeys.isEmpty();
-    logs.appendStatement(
-        new TitleStatement(
-            descriptor,
-            listing.labels(),
-            (own ? getNextRevision(descriptor) : listing.revision() + 1) + END_REVISION_INCREMENT,
-            replacedBy == null ? 0 : getRemainingMicros(listing),
-            replacedBy,
-            // The listing's publisher needs these if it must list it again to break a cycle.
-            own || replacedBy == null ? List.of() : previous.requiredNameHashes(),
-            reason,
-            own ? null : listing.log(),
-            getWithdrawalCount(descriptor) + (titleWithdrawn ? 1 : 0),
-            listing.retractionCount() + 1,
-            successorName,
-            remainingKeys,
-            getTitle(listing).listWithdrawalKeys(),
-            // A live listing of release 0.4.0 has no revision that orders it after the ended ones.
-            own && listing.isLive() && replacedBy == null
-                ? getNextNameRevision(descriptor.id(), listing.name())
-                : 0,
-            own || replacedBy == null ? 0 : previous.optionalNameCount(),
-            !own && listing.isLive() ? listEarlierVersionKeys(listing) : List.of()));
-  }
-
   private void addRequiredTitles(Listing dependent, List<Title> required) {
     requirements.listLiveFiles(dependent).forEach(listing -> required.add(getTitle(listing)));
   }
 
-  private static List<Long> listCatalogKeys(Stream<Listing> listings) {
-    return listings
-        .limit(MAX_EARLIER_LISTINGS)
-        .map(Listing::getCatalogKey)
-        .collect(Collectors.toList());
-  }
-
-  /** The renewal of a live name overrides no replacement that a live listing still requires. */
-  private List<Long> listOverriddenKeys(Title title, String name) {
-    Listing own = title.findListing(ownIndex, name);
-    return listCatalogKeys(
-        title.getListings().stream()
-            .filter(other -> other.replacedBy() != null && !other.hasName(name))
-            .filter(
-                other ->
-                    own == null
-                        || !own.isLive()
-                        || own.followsListing(other)
-                        || !requirements.isNameRequired(other)));
-  }
-
-  /** Returns the keys that order another publisher's {@code live} listing, if no revision does. */
-  private List<Long> listEarlierVersionKeys(Listing live) {
-    return nameRevisions.getRevision(live) > 0
-        ? List.of()
-        : listCatalogKeys(
-            listNamedListings(live.getPublisherIndex(), live.name()).stream()
-                .filter(listing -> !listing.isLive() && listing.replacedBy() == null));
-  }
-
-  private long getWithdrawalCount(FileDescriptor descriptor) {
-    Title title = findTitle(descriptor.id());
-    return title == null ? 0 : Listing.getMaxWithdrawalCount(title.getListings());
-  }
-
-  private long getNextRevision(FileDescriptor descriptor) {
-    Title title = findTitle(descriptor.id());
-    long revision = 0;
-    for (Listing listing : title == null ? List.<Listing>of() : title.getListings()) {
-      if (isOwnLog(listing.log())) {
-        revision = Math.max(revision, listing.revision());
-      }
-    }
-    return revision + 1;
-  }
-
-  private long getNextNameRevision(FileId id, String name) {
-    return listNamedListings(ownIndex, name).stream()
-        .filter(listing -> !listing.statement().descriptor().id().equals(id))
-        .mapToLong(listing -> Math.min(Integer.MAX_VALUE, nameRevisions.getRevision(listing) + 1))
-        .max()
-        .orElse(0);
-  }
-
-  private List<Listing> listNamedListings(int publisherIndex, String name) {
+  List<Listing> listNamedListings(int publisherIndex, String name) {
     long nameHash = Listing.hashName(name);
     return titles.stream()
         .flatMap(title -> title.getListings().stream())
@@ -418,6 +297,10 @@ public final class Catalog {
     changeCount++;
     if (entry.statement() instanceof TitleStatement statement) {
       Listing listing = Listing.fromStatement(log, statement, entry.expiryMicros());
+      if (!listing.getScope().equals(log.getScope())) {
+        // The listing's devices would disagree on it, as only some of them replicate this log.
+        return;
+      }
       if (listing.isRetracted()) {
         withdrawnTitles.onListingRetracted(listing, hashed.getHash());
       }
@@ -428,7 +311,10 @@ public final class Catalog {
     } else if (entry.statement() instanceof Assignment assignment) {
       assignments.addAssignment(log, assignment);
     } else if (entry.statement() instanceof AlertStatement alert) {
-      alerts.addEntry(new AlertIndex.Entry(alert, log.publisherIndex(), entry.expiryMicros()));
+      alerts.addEntry(
+          new AlertIndex.Entry(alert, log.publisherIndex(), log.getScope(), entry.expiryMicros()),
+          log,
+          hashed.getSequence());
       if (alert.ttlMicros() == 0) {
         withdrawnTitles.onAlertWithdrawn(alert.id(), log, hashed.getHash());
       }
@@ -441,6 +327,9 @@ public final class Catalog {
     Title title = known != null ? known : addTitle(descriptor);
     if (title.getDescriptor().hasSameContent(descriptor)) {
       int previousCount = title.getRetractionCount();
+      if (!title.getScopes().contains(listing.getScope())) {
+        indexes.clear();
+      }
       title.addListing(listing.applyExpiry(kernel.getClock().getAgeMicros()));
       nameRevisions.addListing(listing);
       retractionCounts.addRetractions(title, title.getRetractionCount() - previousCount);
@@ -455,7 +344,7 @@ public final class Catalog {
     Title title = new Title(titles.size(), descriptor, kernel.getSettings().fileScale());
     titles.add(title);
     keyOrder.addKey(title.getKey(), title.getSlot());
-    index = null;
+
     return title;
   }
 

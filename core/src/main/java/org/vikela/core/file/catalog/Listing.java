@@ -10,6 +10,7 @@ import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Hashes;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.wire.ByteReader;
 
 /**
@@ -140,6 +141,10 @@ public record Listing(
     return log.publisherIndex();
   }
 
+  public Scope getScope() {
+    return log.getScope();
+  }
+
   public boolean isLive() {
     return state == FileState.AVAILABLE;
   }
@@ -156,13 +161,18 @@ public record Listing(
   /** Returns whether this listing takes the place of {@code earlier}. */
   boolean coversListing(Listing earlier) {
     return getPublisherIndex() == earlier.getPublisherIndex()
+        && getScope().equals(earlier.getScope())
         && (revision() == TitleStatement.VERSION_1_REVISION || hasName(earlier.name()));
   }
 
-  static long getMaxWithdrawalCount(List<Listing> listings) {
+  /** Returns the highest count that the devices of {@code scope} see. */
+  static long getMaxWithdrawalCount(List<Listing> listings, Scope scope) {
     long withdrawalCount = 0;
     for (Listing listing : listings) {
-      withdrawalCount = Math.max(withdrawalCount, listing.statement.withdrawalCount());
+      if (listing.statement.withdrawalCount() > withdrawalCount
+          && listing.getScope().coversScope(scope)) {
+        withdrawalCount = listing.statement.withdrawalCount();
+      }
     }
     return withdrawalCount;
   }

@@ -2,6 +2,7 @@ package org.vikela.core.file.catalog;
 
 import java.util.Comparator;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.MalformedDataException;
@@ -13,7 +14,9 @@ import org.vikela.core.wire.MalformedDataException;
  * <p>The encoding is the publisher's index, a 0, its incarnation and the 8-byte nonce. Version 1
  * has only the index and the incarnation.
  *
- * @param nonce random for each log; 0 for a log of version 1 entries
+ * @param nonce odd and otherwise random for a national log; 0 for a log of version 1 entries. That
+ *     of a district's log has 36 random bits, the {@link Scope#tag} and a 0, so the scope is
+ *     signed, and release 0.5.0 reads the log as any other.
  */
 public record LogId(int publisherIndex, long incarnation, long nonce) implements Comparable<LogId> {
   /** Version 1 has the incarnation at this offset, and no incarnation is 0. */
@@ -26,6 +29,12 @@ public record LogId(int publisherIndex, long incarnation, long nonce) implements
 
   /** The signer of logs. */
   public record Handset(int index, long generation) {}
+
+  static LogId create(int publisherIndex, long incarnation, Scope scope, long randomBits) {
+    long nonce =
+        scope.isNational() ? randomBits | 1 : ((randomBits << Scope.TAG_BITS) | scope.tag()) << 1;
+    return new LogId(publisherIndex, incarnation, nonce);
+  }
 
   public static LogId read(ByteReader reader) {
     int publisherIndex = reader.readBounded(Member.MAX_VERSION);
@@ -50,6 +59,10 @@ public record LogId(int publisherIndex, long incarnation, long nonce) implements
   @Override
   public int compareTo(LogId other) {
     return ORDER.compare(this, other);
+  }
+
+  public Scope getScope() {
+    return (nonce & 1) != 0 ? Scope.NATION : new Scope((int) (nonce >>> 1) & Scope.MAX_TAG);
   }
 
   public Handset getHandset() {

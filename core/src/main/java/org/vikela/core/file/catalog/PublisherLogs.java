@@ -2,19 +2,21 @@ package org.vikela.core.file.catalog;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.CatalogCuts;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
+import org.vikela.core.identity.Scope;
+import org.vikela.core.identity.ScopeSet;
 import org.vikela.core.kernel.DamagedItem;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
@@ -26,8 +28,8 @@ import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * The stored prefix of every publisher's log. No entry is stored or applied before a signature that
- * covers it is verified; one verification covers all the new entries of a page.
+ * The stored prefix of each log in the replicated scopes. No entry is stored or applied before a
+ * signature that covers it is verified; one verification covers all the new entries of a page.
  *
  * <p>A log's chain hash starts as the SHA-256 of its {@link LogId}, and each entry extends it to
  * {@code SHA-256(previous, statement)}. The publisher signs it for the purpose {@code vikela
@@ -55,9 +57,11 @@ public final class PublisherLogs {
   private final Map<LogId, LogHead> heads = new TreeMap<>();
   private final StatementTable statements = new StatementTable();
   private final Suspensions suspensions;
+  private final UnsavedPages unsavedPages;
   private final Runnable suspensionReviewer = this::reviewSuspensions;
-  private long digest;
-  private @Nullable LogId ownLog;
+  private final CatalogScopes scopes;
+  private final Map<Scope, Long> digestsByScope = new HashMap<>();
+  private final Map<Scope, LogId> ownLogs = new HashMap<>();
 
   /** {@code listener} gets the new entries that apply, and {@code suspensionListener} the rest. */
   PublisherLogs(
@@ -69,15 +73,28 @@ public final class PublisherLogs {
     this.kernel = kernel;
     this.membership = membership;
     this.suspensions = suspensions;
+    scopes = new CatalogScopes(membership);
+    unsavedPages = new UnsavedPages(kernel, PAGES);
     this.listener = listener;
     this.suspensionListener = suspensionListener;
     membership.addStandingListener(index -> onRosterChanged());
     membership.addSettingsListener(this::onRosterChanged);
   }
 
-  /** Returns a value that is equal on two devices if they have, and suspend, the same entries. */
-  public long getDigest() {
-    return digest + suspensions.getDigest();
+  /**
+   * Returns a value that is equal on two devices that have, and suspend, the same {@code shared}
+   * entries.
+   */
+  public long getDigest(ScopeSet shared) {
+    long digest = 0;
+    for (Map.Entry<Scope, Long> scoped : digestsByScope.entrySet()) {
+      digest += shared.containsScope(scoped.getKey()) ? scoped.getValue() : 0;
+    }
+    return digest;
+  }
+
+  public CatalogScopes getScopes() {
+    return scopes;
   }
 
   public Suspensions getSuspensions() {
@@ -88,9 +105,9 @@ public final class PublisherLogs {
     return Collections.unmodifiableMap(heads);
   }
 
-  /** Returns whether {@code log} is the one to which this device appends now. */
+  /** Returns whether {@code log} is one to which this device appends now. */
   public boolean isSignedSinceLoad(LogId log) {
-    return log.equals(ownLog);
+    return log.equals(ownLogs.get(log.getScope()));
   }
 
   public int getEntryCount(LogId log) {
@@ -124,15 +141,24 @@ public final class PublisherLogs {
             .listProof(log.publisherIndex(), log.getHandset().generation());
   }
 
+  /** As {@link #importPage}, but for a page of any scope. */
+  public void importFilePage(ByteReader encoded, Member exporter) {
+    scopes.addImportedScope(LogId.read(encoded.duplicate()).getScope());
+    importPage(encoded, exporter);
+  }
+
   /**
    * Stores the new entries of a page from {@code sender}, whether they apply or are suspended. It
-   * ignores a page that does not continue the stored prefix.
+   * ignores a page that does not continue the stored prefix, or whose scope is not replicated.
    *
    * @return false if the page may verify once more roster entries have arrived
    */
   public boolean importPage(ByteReader encoded, Member sender) {
     LogPage received = LogPage.read(encoded, kernel.getClock().getAgeMicros(), statements);
     LogId log = received.log();
+    if (!scopes.getReplicatedScopes().containsScope(log.getScope())) {
+      return true;
+    }
     Member signer = membership.findPublisherEntry(log.publisherIndex(), log.incarnation());
     if (signer == null) {
       return false;
@@ -173,6 +199,7 @@ public final class PublisherLogs {
                 transaction.put(PAGES, key, row);
               }
             });
+    rows.putAll(unsavedPages.getRows());
     List<byte[]> lostKeys = new ArrayList<>(transaction.getLostRows().listKeys(PAGES));
     lostKeys.removeIf(key -> rows.containsKey(new StoreKey(PAGES.id(), key)));
     for (byte[] key : transaction.getLostRows().listKeys(OWN_PAGES)) {
@@ -181,6 +208,7 @@ public final class PublisherLogs {
     rows.forEach(
         (key, row) -> {
           if (!applyRow(row)) {
+            unsavedPages.getRows().remove(key);
             transaction.delete(PAGES, key.bytes());
             transaction.delete(OWN_PAGES, key.bytes());
             lostKeys.add(key.bytes());
@@ -210,17 +238,29 @@ public final class PublisherLogs {
     return arrivals;
   }
 
-  /** Signs {@code statement}, whose lifetime starts now, and appends it to this device's log. */
-  void appendStatement(Statement statement) {
-    appendStatement(statement, 0);
+  /** Deletes the pages of {@code scope}. Their entries stay on the heap until the next load. */
+  void deletePages(Scope scope) {
+    heads.forEach(
+        (log, head) -> {
+          for (int sequence = 0;
+              log.getScope().equals(scope) && sequence < head.entryCount();
+              sequence += LogPage.MAX_ENTRIES) {
+            byte[] key = createKey(log, sequence);
+            unsavedPages.getRows().remove(new StoreKey(PAGES.id(), key));
+            kernel.getTransaction().writeDeferred(PAGES, key, null);
+            kernel.getTransaction().writeDeferred(OWN_PAGES, key, null);
+          }
+        });
+  }
+
+  /** Signs {@code statement}, whose lifetime starts now, for this device's log of {@code scope}. */
+  void appendStatement(Scope scope, Statement statement) {
+    appendStatement(scope, statement, 0);
   }
 
   /** Adds {@code extensionMicros} to the entry's expiry, which is not signed. */
-  void appendStatement(Statement statement, long extensionMicros) {
-    if (ownLog == null) {
-      long nonce = new ByteReader(kernel.getEntropy().nextBytes(Long.BYTES)).readLong() | 1;
-      ownLog = new LogId(membership.getSelf().index(), kernel.getIncarnation(), nonce);
-    }
+  void appendStatement(Scope scope, Statement statement, long extensionMicros) {
+    LogId ownLog = ownLogs.computeIfAbsent(scope, this::createLog);
     long expiryMicros =
         statement.ttlMicros() == PublishOptions.NO_EXPIRY
             ? PublishOptions.NO_EXPIRY
@@ -231,6 +271,11 @@ public final class PublisherLogs {
     byte[] signature = membership.getPrivateKeys().sign(PURPOSE, head.chainHash());
     savePage(new LogPage(ownLog, head.entryCount() - 1, List.of(entry), signature));
     kernel.getTransaction().requireCommit();
+  }
+
+  private LogId createLog(Scope scope) {
+    long randomBits = new ByteReader(kernel.getEntropy().nextBytes(Long.BYTES)).readLong();
+    return LogId.create(membership.getSelf().index(), kernel.getIncarnation(), scope, randomBits);
   }
 
   private void reportLostPage(byte[] key) {
@@ -302,15 +347,19 @@ public final class PublisherLogs {
     }
     byte[] key = createKey(log, firstSequence);
     byte[] row = new PageRow(storedPage, arrivals).encode(kernel.getClock());
-    kernel.getTransaction().writeDeferred(PAGES, key, row);
     if (log.publisherIndex() == membership.getSelf().index()) {
+      // A failed commit must undo a publication.
+      kernel.getTransaction().writeDeferred(PAGES, key, row);
       kernel.getTransaction().writeDeferred(OWN_PAGES, key, row);
+    } else {
+      unsavedPages.writeRow(key, row);
     }
     applyPage(page);
   }
 
   private void applyPage(LogPage page) {
     List<HashedEntry> applied = new ArrayList<>();
+    long digestChange = -suspensions.getDigest();
     LogHead head = getHead(page.log());
     for (HashedEntry entry : HashedEntry.hashPage(head, statements.internStatements(page))) {
       head = entry.head();
@@ -321,12 +370,15 @@ public final class PublisherLogs {
       }
     }
     LogHead previous = heads.put(page.log(), head);
-    digest += head.getDigest() - (previous == null ? 0 : previous.getDigest());
+    digestChange +=
+        suspensions.getDigest() + head.getDigest() - (previous == null ? 0 : previous.getDigest());
+    digestsByScope.merge(page.log().getScope(), digestChange, Long::sum);
+    scopes.addStoredScope(page.log().getScope());
     listener.accept(applied);
   }
 
   private PageRow loadRow(LogId log, int sequence) {
-    byte[] row = kernel.getTransaction().get(PAGES, createKey(log, sequence));
+    byte[] row = unsavedPages.findRow(createKey(log, sequence));
     return PageRow.decode(Objects.requireNonNull(row), kernel.getClock(), statements);
   }
 

@@ -28,9 +28,17 @@ final class RetractionCounts {
 
   /** Counts a suspended retraction too, so that a cut makes none look forgotten. */
   void addSuspended(HashedEntry suspended) {
+    countSuspended(suspended, 1);
+  }
+
+  void removeSuspended(HashedEntry suspended) {
+    countSuspended(suspended, -1);
+  }
+
+  private void countSuspended(HashedEntry suspended, int count) {
     if (suspended.entry().statement() instanceof TitleStatement statement
         && (statement.ttlMicros() == 0 || statement.replacedBy() != null)) {
-      addRetractions(statement.descriptor().id().word0(), 1);
+      addRetractions(statement.descriptor().id().word0(), count);
     }
   }
 

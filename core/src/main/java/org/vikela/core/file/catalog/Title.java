@@ -2,6 +2,7 @@ package org.vikela.core.file.catalog;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.platform.FileScale;
 
-/** A file's content in the catalog. It is live while any publisher lists it under any name. */
+/**
+ * A file's content in the catalog. It is live while any publisher lists it under any name. A
+ * listing's state depends only on statements of its own scope and of the nation, so all devices
+ * that have it agree on it.
+ */
 public final class Title {
   private static final List<FileState> STATE_PRECEDENCE =
       List.of(FileState.AVAILABLE, FileState.REPLACED, FileState.WITHDRAWN, FileState.EXPIRED);
@@ -34,6 +40,7 @@ public final class Title {
   /** The latest version 1 entry of each log and name, in order, including the covered ones. */
   private final List<Listing> version1Listings = new ArrayList<>();
 
+  private List<Scope> scopes = List.of();
   private boolean live;
   private boolean listingMissing;
 
@@ -68,6 +75,15 @@ public final class Title {
 
   public long getSizeBytes() {
     return layout.sizeBytes();
+  }
+
+  /** Returns the scope of each listing, once. */
+  public List<Scope> getScopes() {
+    return scopes;
+  }
+
+  public boolean isNational() {
+    return scopes.contains(Scope.NATION);
   }
 
   public boolean isLive() {
@@ -116,6 +132,14 @@ public final class Title {
     return null;
   }
 
+  public @Nullable Listing findListing(int publisherIndex, String name, Scope scope) {
+    return listings.stream()
+        .filter(listing -> listing.getPublisherIndex() == publisherIndex)
+        .filter(listing -> listing.hasName(name) && listing.getScope().equals(scope))
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
    * Returns the old name under which release 0.4.0 lists this title as live, although that release
    * has retracted its new name, or that has expired. On loading, it skips each version 1 entry
@@ -141,6 +165,11 @@ public final class Title {
 
   /** Adds {@code added} unless a later listing covers it, so logs may arrive in any order. */
   void addListing(Listing added) {
+    if (!scopes.contains(added.getScope())) {
+      List<Scope> extended = new ArrayList<>(scopes);
+      extended.add(added.getScope());
+      scopes = List.copyOf(extended);
+    }
     if (!hasStatement(added.getStatementKey())) {
       statementKeys = Arrays.copyOf(statementKeys, statementKeys.length + 1);
       statementKeys[statementKeys.length - 1] = added.getStatementKey();
@@ -165,28 +194,36 @@ public final class Title {
   }
 
   private void mergeListing(Listing added) {
-    List<Listing> updated = new ArrayList<>();
-    boolean covered =
-        version1Listings.stream()
-            .anyMatch(
-                known -> Listing.ORDER.compare(known, added) > 0 && known.coversListing(added));
+    List<Listing> updated = new ArrayList<>(listings.size() + 1);
+    boolean covered = false;
+    for (Listing known : version1Listings) {
+      covered |= supersedes(known, added);
+    }
     for (Listing known : listings) {
-      boolean later = Listing.ORDER.compare(known, added) > 0;
-      covered |= later && known.coversListing(added);
+      covered |= supersedes(known, added);
       // A covered version 1 entry still ends the title's earlier names.
-      if (later || !added.coversListing(known)) {
+      if (!added.coversListing(known) || Listing.ORDER.compare(known, added) > 0) {
         updated.add(known);
       }
     }
     if (!covered) {
-      updated.add(0, added);
+      // No element compares as equal, so the result is the position before any equal listing.
+      int position =
+          Collections.binarySearch(
+              updated, added, (known, key) -> LISTING_PRECEDENCE.compare(known, key) < 0 ? -1 : 1);
+      updated.add(-position - 1, added);
     }
     setListings(updated);
   }
 
+  private static boolean supersedes(Listing later, Listing earlier) {
+    return later.coversListing(earlier) && Listing.ORDER.compare(later, earlier) > 0;
+  }
+
   /** Returns whether the whole title was withdrawn without the knowledge of a listing's signer. */
   boolean isWithdrawnAfter(Listing listing) {
-    return listing.statement().withdrawalCount() < Listing.getMaxWithdrawalCount(listings)
+    return listing.statement().withdrawalCount()
+            < Listing.getMaxWithdrawalCount(listings, listing.getScope())
         || findUnknownWithdrawal(listing) != null;
   }
 
@@ -199,11 +236,17 @@ public final class Title {
     return withdrawal != null ? withdrawal : listing;
   }
 
-  /** Returns the keys of the withdrawals that have arrived, or that a listing's signer knew. */
-  List<Long> listWithdrawalKeys() {
+  /**
+   * Returns the keys of the withdrawals that cover {@code scope}, and have arrived or that a
+   * listing's signer knew.
+   */
+  List<Long> listWithdrawalKeys(Scope scope) {
     Set<Long> keys = new TreeSet<>();
-    listings.forEach(listing -> keys.addAll(listing.statement().knownWithdrawalKeys()));
+    listings.stream()
+        .filter(listing -> listing.getScope().coversScope(scope))
+        .forEach(listing -> keys.addAll(listing.statement().knownWithdrawalKeys()));
     retractions.stream()
+        .filter(listing -> listing.getScope().coversScope(scope))
         .filter(listing -> listing.isWithdrawn() && listing.statement().withdrawalCount() > 0)
         .forEach(listing -> keys.add(listing.getStatementKey()));
     return List.copyOf(keys);
@@ -222,7 +265,7 @@ public final class Title {
    * ends. Those that precede that listing do not count.
    */
   long countRetractions(Listing retraction) {
-    long endedRevision = retraction.revision() - Catalog.END_REVISION_INCREMENT - 1;
+    long endedRevision = retraction.revision() - CatalogSigner.END_REVISION_INCREMENT - 1;
     return retractions.stream()
         .filter(other -> other.coversListing(retraction))
         .filter(
@@ -230,6 +273,10 @@ public final class Title {
                 other.log().incarnation() != retraction.log().incarnation()
                     || other.revision() >= endedRevision)
         .count();
+  }
+
+  int getRetractionCount(Scope scope) {
+    return (int) retractions.stream().filter(listing -> listing.getScope().equals(scope)).count();
   }
 
   int getRetractionCount() {
@@ -247,16 +294,23 @@ public final class Title {
   void expireListings(long ageMicros) {
     List<Listing> updated = new ArrayList<>(listings);
     updated.replaceAll(listing -> listing.applyExpiry(ageMicros));
+    updated.sort(LISTING_PRECEDENCE);
     setListings(updated);
   }
 
+  /** Requires {@code updated} to be sorted. Every district of a nation may list one title. */
   private void setListings(List<Listing> updated) {
-    long withdrawalCount = Listing.getMaxWithdrawalCount(updated);
-    updated.replaceAll(
-        listing ->
-            listing.applyWithdrawals(
-                findUnknownWithdrawal(listing) == null ? withdrawalCount : Long.MAX_VALUE));
-    updated.sort(LISTING_PRECEDENCE);
+    if (hasRetractions()
+        || updated.stream().anyMatch(listing -> listing.statement().withdrawalCount() > 0)) {
+      List<Listing> stated = List.copyOf(updated);
+      updated.replaceAll(
+          listing ->
+              listing.applyWithdrawals(
+                  findUnknownWithdrawal(listing) == null
+                      ? Listing.getMaxWithdrawalCount(stated, listing.getScope())
+                      : Long.MAX_VALUE));
+      updated.sort(LISTING_PRECEDENCE);
+    }
     listings = List.copyOf(updated);
     live = getMainListing().isLive();
     listingMissing = !live && listings.stream().anyMatch(this::impliesMissingListing);
@@ -266,6 +320,7 @@ public final class Title {
     List<Long> knownKeys = listing.statement().knownWithdrawalKeys();
     return retractions.stream()
         .filter(other -> other.isWithdrawn() && other.statement().remainingListingKeys().isEmpty())
+        .filter(other -> other.getScope().coversScope(listing.getScope()))
         .filter(
             other ->
                 other.statement().withdrawalCount() > listing.statement().withdrawalCount()
@@ -290,6 +345,11 @@ public final class Title {
   }
 
   private boolean hasStatement(long statementKey) {
-    return Arrays.stream(statementKeys).anyMatch(known -> known == statementKey);
+    for (long known : statementKeys) {
+      if (known == statementKey) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -16,6 +16,8 @@ public final class TitleIndex {
    */
   public static final int ABSENT = -1;
 
+  public static final TitleIndex EMPTY = new TitleIndex(new int[0], 0);
+
   private final int[] slotsByPosition;
   private final int[] positionsBySlot;
 
@@ -38,6 +40,10 @@ public final class TitleIndex {
       slots[position] = title == null ? ABSENT : title.getSlot();
     }
     return new TitleIndex(slots, catalog.getTitles().size());
+  }
+
+  public boolean isEmpty() {
+    return slotsByPosition.length == 0;
   }
 
   public boolean containsSlot(int slot) {

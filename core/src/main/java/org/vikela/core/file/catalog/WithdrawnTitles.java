@@ -97,6 +97,12 @@ final class WithdrawnTitles {
     saved = false;
   }
 
+  /** The next load records {@code title} again if it has ended in a scope that remains. */
+  void removeTitle(Title title) {
+    retractedTitles.remove(title);
+    onTitleReinstated(title);
+  }
+
   boolean wasAlertWithdrawn(long alertId) {
     Entry entry = entriesByKey.get((int) alertId);
     return entry != null && isInForce(entry);

@@ -23,7 +23,13 @@ import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.MediaNames;
 import org.vikela.core.file.storage.ContentReader;
 import org.vikela.core.file.storage.Copies;
+import org.vikela.core.identity.Scope;
+import org.vikela.core.identity.ScopeSet;
 import org.vikela.core.wire.ByteWriter;
+import org.vikela.core.wire.XmlEvents;
+import org.xml.sax.Attributes;
+import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
 
 /**
  * Derives from the catalog who must have each title, and stores nothing. A version passes its
@@ -39,7 +45,9 @@ final class AssignedTitles {
   private final Map<List<Object>, Boolean> mentions = new HashMap<>();
 
   private @Nullable Map<Title, VillageSet> villagesByTitle;
+  private @Nullable Map<Title, VillageSet> statedVillagesByTitle;
   private long catalogChangeCount;
+  private Scope resolvedScope = Scope.NATION;
 
   AssignedTitles(Catalog catalog, Copies copies, ContentReader reader, Audiences audiences) {
     this.reader = reader;
@@ -59,8 +67,13 @@ final class AssignedTitles {
     return villages != null && !villages.equals(VillageSet.EMPTY);
   }
 
+  /** Includes other districts' assignments, which do not apply to this device. */
   Audience getAudience(Title title) {
-    return audiences.toAudience(getVillagesByTitle().getOrDefault(title, VillageSet.EMPTY));
+    clearOutdatedResults();
+    if (statedVillagesByTitle == null) {
+      statedVillagesByTitle = resolveAssignments(ScopeSet.ALL);
+    }
+    return audiences.toAudience(statedVillagesByTitle.getOrDefault(title, VillageSet.EMPTY));
   }
 
   /** Returns the live titles that are assigned to this device and are not whole. */
@@ -143,25 +156,61 @@ final class AssignedTitles {
       }
       content.writeRaw(chunk);
     }
-    String text = FileNames.toKey(new String(content.toByteArray(), StandardCharsets.UTF_8));
+    String text = FileNames.toKey(readText(content.toByteArray()));
     mentions.put(key, text.contains("/" + mediaName));
     return Objects.requireNonNull(mentions.get(key));
   }
 
+  /** Returns the unescaped text and attribute values of XML, and any other file as it is. */
+  private static String readText(byte[] document) {
+    StringBuilder text = new StringBuilder();
+    try {
+      XmlEvents.parseEvents(
+          document,
+          new DefaultHandler() {
+            @Override
+            public void startElement(String uri, String name, String tag, Attributes attributes) {
+              for (int index = 0; index < attributes.getLength(); index++) {
+                text.append('\n').append(attributes.getValue(index));
+              }
+              text.append('\n');
+            }
+
+            @Override
+            public void characters(char[] characters, int start, int length) {
+              text.append(characters, start, length);
+            }
+          });
+      return text.toString();
+    } catch (SAXException e) {
+      return new String(document, StandardCharsets.UTF_8);
+    }
+  }
+
   private Map<Title, VillageSet> getVillagesByTitle() {
-    if (villagesByTitle == null || catalogChangeCount != catalog.getChangeCount()) {
-      catalogChangeCount = catalog.getChangeCount();
-      villagesByTitle = resolveAssignments();
+    clearOutdatedResults();
+    if (villagesByTitle == null) {
+      villagesByTitle = resolveAssignments(ScopeSet.of(List.of(resolvedScope)));
     }
     return villagesByTitle;
   }
 
-  private Map<Title, VillageSet> resolveAssignments() {
+  private void clearOutdatedResults() {
+    Scope ownScope = catalog.getScopes().getOwnScope();
+    if (catalogChangeCount != catalog.getChangeCount() || !ownScope.equals(resolvedScope)) {
+      catalogChangeCount = catalog.getChangeCount();
+      resolvedScope = ownScope;
+      villagesByTitle = null;
+      statedVillagesByTitle = null;
+    }
+  }
+
+  private Map<Title, VillageSet> resolveAssignments(ScopeSet scopes) {
     Map<Title, VillageSet> resolved = new LinkedHashMap<>();
     for (FileId id : catalog.getAssignments().listIds()) {
       Title title = catalog.findTitle(id);
       if (title != null) {
-        resolved.put(title, catalog.getAssignments().getVillages(id));
+        resolved.put(title, catalog.getAssignments().getVillages(id, scopes));
       }
     }
     new LinkedHashMap<>(resolved)

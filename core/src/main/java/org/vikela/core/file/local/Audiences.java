@@ -3,21 +3,24 @@ package org.vikela.core.file.local;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.vikela.core.file.catalog.VillageSet;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Names;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.kernel.RequestRejectedException;
 
 /** Translates between the village names of an app and the village indexes of the catalog. */
 final class Audiences {
   private final Membership membership;
   private final Map<Integer, String> namesByIndex = new HashMap<>();
-  private int rosterVersion;
+  private int rosterEntryCount;
 
   Audiences(Membership membership) {
     this.membership = membership;
@@ -27,6 +30,46 @@ final class Audiences {
   boolean includesSelf(VillageSet villages) {
     Member self = Objects.requireNonNull(membership.findMember(membership.getSelf().index()));
     return villages.containsVillage(self.villageIndex());
+  }
+
+  /** Returns the narrowest scope that all devices of the listed {@code villages} replicate. */
+  Scope computeScope(VillageSet villages) {
+    return membership.listMembers().stream()
+        .filter(member -> member.isActiveDevice() && villages.indexes().get(member.villageIndex()))
+        .map(member -> member.enrolment().district())
+        .filter(district -> !district.isEmpty())
+        .distinct()
+        .map(Scope::fromDistrict)
+        .reduce(Scope::computeJoin)
+        .orElse(Scope.NATION);
+  }
+
+  /**
+   * Refuses a listed village with working devices, of which none replicates any of {@code scopes}.
+   */
+  void requireReachable(VillageSet villages, List<Scope> scopes) {
+    if (villages.indexes().isEmpty() || scopes.contains(Scope.NATION)) {
+      return;
+    }
+    Map<String, Boolean> isReachedByVillage = new TreeMap<>();
+    for (Member member : membership.listMembers()) {
+      if (member.isActiveDevice() && villages.indexes().get(member.villageIndex())) {
+        Scope scope = Scope.fromDistrict(member.enrolment().district());
+        isReachedByVillage.merge(
+            member.enrolment().village(), scopes.contains(scope), Boolean::logicalOr);
+      }
+    }
+    isReachedByVillage.forEach(
+        (village, isReached) -> {
+          if (!isReached) {
+            throw new RequestRejectedException(
+                RequestRejectedException.Reason.INVALID,
+                "village '"
+                    + village
+                    + "' is outside the title's district; publish the title on a device"
+                    + " with no district, or on one in that village's district");
+          }
+        });
   }
 
   /** Refuses a village that is not in the roster. */
@@ -62,8 +105,8 @@ final class Audiences {
   }
 
   private Map<Integer, String> getNamesByIndex() {
-    if (rosterVersion != membership.getVersion()) {
-      rosterVersion = membership.getVersion();
+    if (rosterEntryCount != membership.getRoster().getLog().getEntryCount()) {
+      rosterEntryCount = membership.getRoster().getLog().getEntryCount();
       namesByIndex.clear();
       // After a renaming, only older entries have the former name.
       membership.listMembers().stream()

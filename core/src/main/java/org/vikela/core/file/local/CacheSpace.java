@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.cache.DemandTable;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.model.FetchObstacle;
 import org.vikela.core.file.model.FileEvent;
@@ -37,6 +38,7 @@ public final class CacheSpace {
   private final DownloadPlanner planner;
   private final EndedCopies endedCopies;
   private final SuspendedCopies suspendedCopies;
+  private final DemandTable demand;
   private final long reserveBytes;
   private List<Victim> recentRanking = List.of();
   private long rankedMicros = Long.MIN_VALUE;
@@ -48,7 +50,9 @@ public final class CacheSpace {
       Custody custody,
       DownloadPlanner planner,
       EndedCopies endedCopies,
-      SuspendedCopies suspendedCopies) {
+      SuspendedCopies suspendedCopies,
+      DemandTable demand) {
+    this.demand = demand;
     this.suspendedCopies = suspendedCopies;
     this.copies = copies;
     this.requests = requests;
@@ -107,10 +111,7 @@ public final class CacheSpace {
     List<Copy> victims =
         toCopies(rankCopies(copy -> !copy.isPublished() && !copy.hasFlag(Copy.Flag.KEPT)));
     List<Copy> inCustody = new ArrayList<>(victims);
-    victims.removeIf(
-        copy ->
-            copy.isInCustody()
-                || (copy.hasFlag(Copy.Flag.IN_TRANSIT) && custody.isProtected(copy)));
+    victims.removeIf(copy -> copy.isInCustody() || custody.isProtectedWithoutCustody(copy));
     inCustody.removeAll(victims);
     for (Copy copy : listNecessary(victims, -getFreeBytes())) {
       evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());
@@ -206,6 +207,13 @@ public final class CacheSpace {
     return true;
   }
 
+  /** A copy that was relayed over an uplink and is no longer awaited gives way to one that is. */
+  private boolean yieldsTo(Copy copy, Title title) {
+    return copy.hasFlag(Copy.Flag.IN_TRANSIT)
+        && demand.hasOpenDemand(title.getSlot())
+        && !demand.hasOpenDemand(copy.getTitle().getSlot());
+  }
+
   private long getAvailableBytes() {
     return getFreeBytes() + suspendedCopies.getSpareBytes();
   }
@@ -255,8 +263,9 @@ public final class CacheSpace {
       Download download, List<Victim> ranking, boolean evictsReplaced) {
     List<Copy> victims = new ArrayList<>();
     for (Victim victim : ranking) {
-      if (victim.retentionValue() >= download.valuation().evictionLimit()) {
-        break;
+      if (victim.retentionValue() >= download.valuation().evictionLimit()
+          && !yieldsTo(victim.copy(), download.title())) {
+        continue;
       }
       if (!victim.copy().getTitle().equals(download.title())
           && !endedCopies.isReplacedBy(victim.copy(), download.title())) {

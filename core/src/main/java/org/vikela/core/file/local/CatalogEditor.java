@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.AlertIndex;
 import org.vikela.core.file.catalog.AlertStatement;
@@ -22,6 +23,7 @@ import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.Entropy;
@@ -37,12 +39,14 @@ public final class CatalogEditor {
   private final Entropy entropy;
   private final Catalog catalog;
   private final Audiences audiences;
+  private final TitleScopes scopes;
 
   CatalogEditor(Membership membership, Entropy entropy, Catalog catalog, Audiences audiences) {
     this.membership = membership;
     this.entropy = entropy;
     this.catalog = catalog;
     this.audiences = audiences;
+    scopes = new TitleScopes(catalog);
   }
 
   /** Ends the known listings of {@code id} under {@code name}, or under any name if null. */
@@ -56,15 +60,16 @@ public final class CatalogEditor {
       throw new RequestRejectedException(
           Reason.NOT_FOUND, "sha256 " + id + " is not published under name '" + name + "'");
     }
-    Map<FileId, VillageSet> laterVillages = getLaterVillages(id);
+    Map<FileId, VillageSet> laterVillages = getLaterVillages(id, Scope.NATION);
     laterVillages.keySet().removeIf(laterId -> !isLive(laterId));
     for (Listing listing : listings) {
       if (!listing.isWithdrawn() || (name == null && title.isListingMissing())) {
-        catalog.withdrawListing(listing, reason);
+        catalog.getSigner().withdrawListing(listing, reason);
       }
     }
     // An assignment that release 0.4.0 signed does not pass through a withdrawn version.
-    laterVillages.forEach(catalog::assignTitle);
+    laterVillages.forEach(
+        (laterId, villages) -> catalog.getSigner().assignTitle(Scope.NATION, laterId, villages));
   }
 
   /** Refuses if a new version has taken {@code name} from title {@code id}. */
@@ -87,7 +92,10 @@ public final class CatalogEditor {
       throw new RequestRejectedException(
           Reason.CONFLICT, "sha256 " + id + " has expired, or was withdrawn or replaced");
     }
-    catalog.assignTitle(id, audiences.toVillageSet(audience));
+    VillageSet villages = audiences.toVillageSet(audience);
+    List<Scope> titleScopes = scopes.listAssignmentScopes(getTitle(id));
+    audiences.requireReachable(villages, titleScopes);
+    titleScopes.forEach(scope -> catalog.getSigner().assignTitle(scope, id, villages));
   }
 
   /** Changes this device's live listing; a null {@code course} or {@code language} stays. */
@@ -106,7 +114,7 @@ public final class CatalogEditor {
             .labels()
             .applyChanges(listing.name(), course, language, listing.labels().contentKey());
     if (!labels.equals(listing.labels())) {
-      catalog.relabelListing(listing, labels);
+      catalog.getSigner().relabelListing(listing, labels);
     }
   }
 
@@ -115,8 +123,10 @@ public final class CatalogEditor {
     requirePublishingRight();
     for (Listing listing : new ArrayList<>(getTitle(id).getListings())) {
       if (listing.isLive() && listing.getPublisherIndex() == membership.getSelf().index()) {
-        catalog.relabelListing(
-            listing, listing.labels().applyChanges(listing.name(), null, null, contentKey));
+        catalog
+            .getSigner()
+            .relabelListing(
+                listing, listing.labels().applyChanges(listing.name(), null, null, contentKey));
       }
     }
   }
@@ -143,15 +153,18 @@ public final class CatalogEditor {
     long id = new ByteReader(idBytes).readLong();
     AlertIndex.Entry first = catalog.getAlerts().findAlert(id);
     if (first == null) {
-      catalog.publishAlert(
-          new AlertStatement(
-              id,
-              text,
-              villages,
-              ttlMicros,
-              Math.max(0, wallMillis),
-              Math.max(wallMillis, findMaxOrderKey() + 1)),
-          extensionMicros);
+      catalog
+          .getSigner()
+          .publishAlert(
+              selectAlertScope(villages),
+              new AlertStatement(
+                  id,
+                  text,
+                  villages,
+                  ttlMicros,
+                  Math.max(0, wallMillis),
+                  Math.max(wallMillis, findMaxOrderKey() + 1)),
+              extensionMicros);
     } else if (!first.statement().text().equals(text)
         || !first.statement().villages().equals(villages)
         || first.statement().ttlMicros() != ttlMicros) {
@@ -160,6 +173,14 @@ public final class CatalogEditor {
           "Idempotency-Key was used for an alert with another text, assigned_to or ttl_s");
     }
     return id;
+  }
+
+  /** An alert stays in this device's district only if all of its villages are there. */
+  private Scope selectAlertScope(VillageSet villages) {
+    Scope ownScope = catalog.getScopes().getOwnScope();
+    return ownScope.isNational()
+        ? ownScope
+        : ownScope.computeJoin(audiences.computeScope(villages));
   }
 
   private long findMaxOrderKey() {
@@ -174,11 +195,15 @@ public final class CatalogEditor {
   public void withdrawAlert(long id, String reason) {
     requirePublishingRight();
     Arguments.validateText("reason", reason, Alert.MAX_TEXT_LENGTH);
-    if (catalog.getAlerts().findAlert(id) == null) {
+    AlertIndex.Entry alert = catalog.getAlerts().findAlert(id);
+    if (alert == null) {
       throw Arguments.createAlertNotFound(id);
     }
     if (catalog.getAlerts().findWithdrawal(id) == null) {
-      catalog.publishAlert(new AlertStatement(id, reason, VillageSet.EMPTY, 0, 0, 0), 0);
+      catalog
+          .getSigner()
+          .publishAlert(
+              alert.scope(), new AlertStatement(id, reason, VillageSet.EMPTY, 0, 0, 0), 0);
     }
   }
 
@@ -193,21 +218,44 @@ public final class CatalogEditor {
   }
 
   /** Lists a title, with the labels of its name or predecessor unless {@code options} has them. */
-  Title listTitle(FileDescriptor descriptor, PublishOptions options, long ttlMicros) {
+  Title listTitle(Scope scope, FileDescriptor descriptor, PublishOptions options, long ttlMicros) {
     Labels labels = getInheritedLabels(descriptor.id(), options);
-    catalog.publishTitle(
-        descriptor,
-        labels.applyChanges(
-            options.name(), options.course(), options.language(), options.contentKey()),
-        ttlMicros,
-        options.requiredNames(),
-        options.optionalNameCount());
+    catalog
+        .getSigner()
+        .publishTitle(
+            scope,
+            descriptor,
+            labels.applyChanges(
+                options.name(), options.course(), options.language(), options.contentKey()),
+            ttlMicros,
+            options.requiredNames(),
+            options.optionalNameCount());
 
-    return getTitle(descriptor.id());
+    Title title = getTitle(descriptor.id());
+    Listing listing = title.findListing(membership.getSelf().index(), options.name(), scope);
+    if (listing != null) {
+      scopes.extendRequirements(listing);
+    }
+    return title;
+  }
+
+  /** Returns the scope of a publication, and refuses an audience outside it. */
+  Scope selectScope(FileId id, PublishOptions options) {
+    Scope scope =
+        scopes.selectListingScope(
+            id,
+            listInheritanceSources(id, options).stream()
+                .map(Predecessor::listing)
+                .collect(Collectors.toList()));
+    VillageSet stated = findStatedVillages(options);
+    if (stated != null) {
+      audiences.requireReachable(stated, List.of(scope));
+    }
+    return scope;
   }
 
   /** Returns the stated audience, or else the predecessors' and that of the title's live names. */
-  private VillageSet computeVillages(FileId id, PublishOptions options) {
+  private VillageSet computeVillages(Scope scope, FileId id, PublishOptions options) {
     VillageSet stated = findStatedVillages(options);
     if (stated != null) {
       return stated;
@@ -216,24 +264,24 @@ public final class CatalogEditor {
     Title known = catalog.findTitle(id);
     boolean keepsOwn = sources.isEmpty() || (known != null && known.isLive());
     return sources.stream()
-        .map(source -> catalog.getAssignments().getVillages(source.title().getId()))
+        .map(source -> catalog.getAssignments().getVillages(source.title().getId(), scope))
         .reduce(
-            keepsOwn ? catalog.getAssignments().getVillages(id) : VillageSet.EMPTY,
+            keepsOwn ? catalog.getAssignments().getVillages(id, scope) : VillageSet.EMPTY,
             VillageSet::computeUnion);
   }
 
   /** Returns the audiences that must hold after {@code id} is published, which must follow. */
-  Map<FileId, VillageSet> planAssignments(FileId id, PublishOptions options) {
+  Map<FileId, VillageSet> planAssignments(Scope scope, FileId id, PublishOptions options) {
     // Content that is published again has successors, which must not inherit from its predecessors.
-    Map<FileId, VillageSet> planned = getLaterVillages(id);
-    planned.put(id, computeVillages(id, options));
+    Map<FileId, VillageSet> planned = getLaterVillages(id, scope);
+    planned.put(id, computeVillages(scope, id, options));
     return planned;
   }
 
-  private Map<FileId, VillageSet> getLaterVillages(FileId id) {
+  private Map<FileId, VillageSet> getLaterVillages(FileId id, Scope scope) {
     Map<FileId, VillageSet> villagesById = new TreeMap<>();
     for (FileId laterId : catalog.getAssignments().collectLaterVersions(id)) {
-      villagesById.put(laterId, catalog.getAssignments().getVillages(laterId));
+      villagesById.put(laterId, catalog.getAssignments().getVillages(laterId, scope));
     }
     return villagesById;
   }
@@ -245,14 +293,14 @@ public final class CatalogEditor {
 
   /** Ends the predecessors, and signs those {@code planned} audiences that are not inherited. */
   void replacePredecessors(
-      FileId successorId, PublishOptions options, Map<FileId, VillageSet> planned) {
+      Scope scope, FileId successorId, PublishOptions options, Map<FileId, VillageSet> planned) {
     for (Predecessor predecessor : listPredecessors(successorId, options)) {
-      catalog.replaceListing(predecessor.listing(), successorId, options.name());
+      catalog.getSigner().replaceListing(predecessor.listing(), successorId, options.name());
     }
     planned.forEach(
         (id, villages) -> {
           if (isLive(id)) {
-            catalog.assignTitle(id, villages);
+            catalog.getSigner().assignTitle(scope, id, villages);
           }
         });
   }
@@ -267,7 +315,7 @@ public final class CatalogEditor {
           listing ->
               !listing.isLive()
                   || title.getId().equals(successorId)
-                  || (!explicit && listing.getPublisherIndex() != membership.getSelf().index()));
+                  || (!explicit && !isOwnListing(listing)));
       boolean renamed =
           explicit && live.stream().noneMatch(listing -> listing.hasName(options.name()));
       for (Listing listing : live) {
@@ -277,6 +325,12 @@ public final class CatalogEditor {
       }
     }
     return predecessors;
+  }
+
+  /** What this device listed in a former district is no predecessor of what it lists now. */
+  private boolean isOwnListing(Listing listing) {
+    return listing.getPublisherIndex() == membership.getSelf().index()
+        && catalog.getScopes().getRosterScopes().containsScope(listing.getScope());
   }
 
   private @Nullable VillageSet findStatedVillages(PublishOptions options) {
@@ -305,7 +359,7 @@ public final class CatalogEditor {
     List<Predecessor> versions = new ArrayList<>();
     for (Title title : catalog.listLatestTitles(name)) {
       Listing listing = title.findListing(membership.getSelf().index(), name);
-      if (listing != null && listing.replacedBy() == null) {
+      if (listing != null && listing.replacedBy() == null && isOwnListing(listing)) {
         versions.add(new Predecessor(title, listing));
       }
     }

@@ -3,6 +3,7 @@ package org.vikela.core.file.local;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.vikela.core.cache.CustodyEvidence;
@@ -34,6 +35,9 @@ public final class Custody {
   private final int ownIndex;
   private final boolean enabled;
 
+  /** A hub takes no custody, because losing its disk must cost only time. */
+  private final BooleanSupplier isHub;
+
   Custody(
       DeviceClock clock,
       Catalog catalog,
@@ -41,7 +45,8 @@ public final class Custody {
       CustodyEvidence evidence,
       PinQuota quota,
       int ownIndex,
-      boolean enabled) {
+      boolean enabled,
+      BooleanSupplier isHub) {
     this.clock = clock;
     this.catalog = catalog;
     this.copies = copies;
@@ -49,6 +54,7 @@ public final class Custody {
     this.quota = quota;
     this.ownIndex = ownIndex;
     this.enabled = enabled;
+    this.isHub = isHub;
   }
 
   /** Returns the copies that only more evidence can make, or keep, evictable. */
@@ -99,7 +105,9 @@ public final class Custody {
         && !copy.isInCustody()
         && isEarlier(title, ownIndex, peerIndex)
         && countEarlierCustodians(copy, peerIndex) < CUSTODIAN_COUNT
-        && quota.hasRoomFor(copy)) {
+        && quota.hasRoomFor(copy)
+        && !isHub.getAsBoolean()
+        && !isForeign(copy)) {
       copies.commitFlag(copy, Copy.Flag.CUSTODY, true);
     }
     List<Custodian> custodians = listCustodians(title);
@@ -118,8 +126,8 @@ public final class Custody {
   }
 
   public void recordCustodian(int slot, Custodian custodian) {
-    if (enabled && custodian.memberIndex() != ownIndex) {
-      Title title = catalog.getTitle(slot);
+    Title title = catalog.getTitle(slot);
+    if (enabled && custodian.memberIndex() != ownIndex && isInScope(title, custodian)) {
       evidence.recordCustodian(slot, custodian, memberIndex -> getRank(title, memberIndex));
       Copy copy = copies.findCopy(slot);
       if (copy != null) {
@@ -131,7 +139,9 @@ public final class Custody {
 
   /** Takes or releases the custody of {@code copy} as the present evidence requires. */
   public void reviewCopy(Copy copy) {
-    if (!enabled || !copy.isWhole()) {
+    if (!enabled
+        || !copy.isWhole()
+        || (!copy.isInCustody() && (isHub.getAsBoolean() || isForeign(copy)))) {
       return;
     }
     if (copy.hasFlag(Copy.Flag.IN_TRANSIT) && !copy.isInCustody() && !quota.hasRoomFor(copy)) {
@@ -144,10 +154,27 @@ public final class Custody {
         copy, Copy.Flag.CUSTODY, !isReleasable(copy) || custodianCount < CUSTODIAN_COUNT);
   }
 
+  /** Another district's title starts in custody, since {@link #reviewCopy} only releases it. */
+  void onCopyCompleted(Copy copy) {
+    if (enabled && isForeign(copy)) {
+      copies.commitFlag(copy, Copy.Flag.CUSTODY, true);
+    }
+  }
+
   /** Returns whether evicting {@code copy} could leave fewer than two. */
   boolean isProtected(Copy copy) {
     return copy.isInCustody()
-        || (enabled && copy.isWhole() && countCustodians(copy) < CUSTODIAN_COUNT);
+        || (enabled
+            && copy.isWhole()
+            && countCustodians(copy) < CUSTODIAN_COUNT
+            && !isForeign(copy));
+  }
+
+  /**
+   * Returns whether {@code copy} is protected although this device may have declined its custody.
+   */
+  boolean isProtectedWithoutCustody(Copy copy) {
+    return (copy.hasFlag(Copy.Flag.IN_TRANSIT) || isHub.getAsBoolean()) && isProtected(copy);
   }
 
   /** Returns whether the app may remove {@code copy} with no proof of another. */
@@ -181,6 +208,23 @@ public final class Custody {
   private int countEarlierCustodians(Copy copy, int memberIndex) {
     return countCustodians(
         copy, custodian -> isEarlier(copy.getTitle(), custodian.memberIndex(), memberIndex));
+  }
+
+  /**
+   * A copy of another district's title that is not in custody had two custodians at its last
+   * review. Newer evidence seldom arrives, and would be needed to free a cache after a move.
+   */
+  private boolean isForeign(Copy copy) {
+    return catalog.getScopes().isForeign(copy.getTitle());
+  }
+
+  /** A custodian in another district is out of reach, and that district may withdraw its copy. */
+  private boolean isInScope(Title title, Custodian custodian) {
+    return title.isNational()
+        || catalog
+            .getScopes()
+            .getRosterScopes(custodian.memberIndex())
+            .containsAny(title.getScopes());
   }
 
   /** A copy that its device keeps in any case costs nothing as a custodian. */

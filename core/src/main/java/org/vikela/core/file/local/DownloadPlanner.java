@@ -152,7 +152,7 @@ public final class DownloadPlanner {
     if (copy != null && copy.isPinned()) {
       return new Valuation(EnergyUse.CUSTODY, REPAIR_PRIORITY - item.missingBytes(), EVICT_ANY);
     }
-    if (!removals.allowsCaching(title)) {
+    if (!removals.allowsCaching(title) || catalog.getScopes().isForeign(title)) {
       return null;
     }
     return attendeeCount > 0

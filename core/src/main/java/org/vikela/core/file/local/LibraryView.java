@@ -21,12 +21,16 @@ import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.LibraryStatus;
 import org.vikela.core.file.model.RequestState;
+import org.vikela.core.file.model.TitleScope;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Scope;
 
 /** Answers an app's questions about titles. */
 public final class LibraryView {
+  private record LiveName(FileId id, Scope scope) {}
+
   private final Membership membership;
   private final Catalog catalog;
   private final Copies copies;
@@ -54,7 +58,7 @@ public final class LibraryView {
 
   /** Returns an entry for each name of each title, and for each request that has no title. */
   public List<FileInfo> listFiles() {
-    Map<String, Set<FileId>> liveIdsByName = indexLiveNames();
+    Map<String, List<LiveName>> liveNames = indexLiveNames();
     List<FileInfo> files = new ArrayList<>();
     Set<FileId> unlistedIds = new TreeSet<>(requests.getOpenIds());
     unlistedIds.addAll(requests.getEndedIds());
@@ -63,7 +67,7 @@ public final class LibraryView {
       Set<String> names = new HashSet<>();
       for (Listing listing : title.getListings()) {
         if (names.add(FileNames.toKey(listing.name()))) {
-          files.add(describeListing(title, listing, liveIdsByName));
+          files.add(describeListing(title, listing, liveNames));
         }
       }
     }
@@ -74,11 +78,11 @@ public final class LibraryView {
 
   /** Returns an entry for each publisher of each name of each title, in the order of their ids. */
   public List<FileInfo> listPublications() {
-    Map<String, Set<FileId>> liveIdsByName = indexLiveNames();
+    Map<String, List<LiveName>> liveNames = indexLiveNames();
     List<FileInfo> files = new ArrayList<>();
     for (Title title : catalog.getTitles()) {
       for (Listing listing : title.getListings()) {
-        files.add(describeListing(title, listing, liveIdsByName));
+        files.add(describeListing(title, listing, liveNames));
       }
     }
     files.sort(Comparator.comparing(FileInfo::id));
@@ -136,18 +140,18 @@ public final class LibraryView {
         requests.getOpenIds().size());
   }
 
-  private Map<String, Set<FileId>> indexLiveNames() {
-    Map<String, Set<FileId>> idsByName = new HashMap<>();
+  private Map<String, List<LiveName>> indexLiveNames() {
+    Map<String, List<LiveName>> namesByKey = new HashMap<>();
     for (Title title : catalog.getTitles()) {
       for (Listing listing : title.getListings()) {
         if (listing.isLive()) {
-          idsByName
-              .computeIfAbsent(FileNames.toKey(listing.name()), name -> new TreeSet<>())
-              .add(title.getId());
+          namesByKey
+              .computeIfAbsent(FileNames.toKey(listing.name()), name -> new ArrayList<>())
+              .add(new LiveName(title.getId(), listing.getScope()));
         }
       }
     }
-    return idsByName;
+    return namesByKey;
   }
 
   private FileInfo describeRequest(FileId id) {
@@ -156,10 +160,18 @@ public final class LibraryView {
   }
 
   private FileInfo describeListing(
-      Title title, Listing listing, Map<String, Set<FileId>> liveIdsByName) {
+      Title title, Listing listing, Map<String, List<LiveName>> liveNames) {
     List<FileId> concurrentIds = new ArrayList<>();
     if (listing.isLive()) {
-      concurrentIds.addAll(liveIdsByName.getOrDefault(FileNames.toKey(listing.name()), Set.of()));
+      // Two districts may use one name, since no device of either has the other's title.
+      liveNames.getOrDefault(FileNames.toKey(listing.name()), List.of()).stream()
+          .filter(
+              other ->
+                  other.scope().coversScope(listing.getScope()) || listing.getScope().isNational())
+          .map(LiveName::id)
+          .distinct()
+          .sorted()
+          .forEach(concurrentIds::add);
       concurrentIds.remove(title.getId());
     }
     Copy copy = copies.findCopy(title);
@@ -180,7 +192,8 @@ public final class LibraryView {
             assignedTitles.isAssignedToSelf(title),
             describeWithdrawal(title, listing),
             listing.labels().contentKey(),
-            listOverriddenNames(title, listing)),
+            listOverriddenNames(title, listing),
+            describeScope(listing.getScope())),
         copy == null ? 0 : copy.getHeldBytes(),
         copy != null && copy.isInCustody(),
         copy != null && copy.hasFlag(Copy.Flag.KEPT),
@@ -189,6 +202,15 @@ public final class LibraryView {
                 && !catalog.getLogs().isSignedSinceLoad(listing.signer())),
         requests.getState(title.getId()),
         space.findObstacle(title));
+  }
+
+  private TitleScope describeScope(Scope scope) {
+    if (scope.isNational()) {
+      return TitleScope.NATION;
+    }
+    return catalog.getScopes().getRosterScopes().containsScope(scope)
+        ? TitleScope.DISTRICT
+        : TitleScope.OTHER_DISTRICT;
   }
 
   private static List<String> listOverriddenNames(Title title, Listing listing) {

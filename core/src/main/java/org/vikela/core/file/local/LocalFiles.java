@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CacheKnowledge;
@@ -28,6 +29,7 @@ import org.vikela.core.file.storage.CopyRecovery;
 import org.vikela.core.file.storage.Upload;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
@@ -36,6 +38,7 @@ import org.vikela.core.kernel.Transaction;
 public final class LocalFiles implements ContentWriter.Listener {
   private static final int MAX_ANNOUNCED_COUNT = 32;
 
+  private final DeviceClock clock;
   private final Transaction transaction;
   private final Membership membership;
   private final Catalog catalog;
@@ -56,6 +59,7 @@ public final class LocalFiles implements ContentWriter.Listener {
   private final Publisher publisher;
   private final LibraryView view;
   private final Maintenance maintenance;
+  private final ForeignTitles foreignTitles;
 
   /** The titles whose requests stay open until an entry, possibly of another title, arrives. */
   private final Set<Title> unresolvedTitles = new LinkedHashSet<>();
@@ -65,10 +69,12 @@ public final class LocalFiles implements ContentWriter.Listener {
 
   private int registeredTitleCount;
   private long changeCount;
+  private long enrolledPublisherCount;
 
   public LocalFiles(
       Kernel kernel, Membership membership, FormArchive forms, CachePolicy.Factory policyFactory) {
     this.membership = membership;
+    clock = kernel.getClock();
     transaction = kernel.getTransaction();
     int ownIndex = membership.getSelf().index();
     long cacheBytes = kernel.getSettings().cacheBytes();
@@ -83,6 +89,9 @@ public final class LocalFiles implements ContentWriter.Listener {
     assignedTitles = new AssignedTitles(catalog, copies, reader, audiences);
     alerts = new AlertInbox(kernel, membership, catalog, audiences);
     editor = new CatalogEditor(membership, kernel.getEntropy(), catalog, audiences);
+    BooleanSupplier isHub =
+        () ->
+            membership.getSettings().hubs().stream().anyMatch(hub -> hub.deviceIndex() == ownIndex);
     PinQuota quota = new PinQuota(copies, knowledge, cacheBytes);
     custody =
         new Custody(
@@ -92,10 +101,19 @@ public final class LocalFiles implements ContentWriter.Listener {
             knowledge.getEvidence(),
             quota,
             ownIndex,
-            policy.usesCustody());
+            policy.usesCustody(),
+            isHub);
     villageCache =
         new VillageCache(
-            copies, knowledge.getVillageCopies(), quota, ownIndex, policy.usesCustody());
+            copies,
+            knowledge.getVillageCopies(),
+            quota,
+            ownIndex,
+            title ->
+                policy.usesCustody()
+                    && !isHub.getAsBoolean()
+                    && !catalog.getScopes().isForeign(title));
+    foreignTitles = new ForeignTitles(catalog, copies, requests);
     FormArchiver formArchiver = new FormArchiver(forms, reader);
     endedCopies = new EndedCopies(catalog, copies, requests, assignedTitles, alerts, formArchiver);
     removals = new Removals(kernel, copies, custody, assignedTitles);
@@ -105,7 +123,15 @@ public final class LocalFiles implements ContentWriter.Listener {
     SuspendedCopies suspendedCopies =
         new SuspendedCopies(catalog.getLogs().getSuspensions(), copies);
     space =
-        new CacheSpace(kernel, copies, requests, custody, planner, endedCopies, suspendedCopies);
+        new CacheSpace(
+            kernel,
+            copies,
+            requests,
+            custody,
+            planner,
+            endedCopies,
+            suspendedCopies,
+            knowledge.getDemand());
     publisher = new Publisher(kernel, membership, catalog, copies, reader, space, editor);
     view =
         new LibraryView(membership, catalog, copies, requests, assignedTitles, space, cacheBytes);
@@ -123,7 +149,12 @@ public final class LocalFiles implements ContentWriter.Listener {
     catalog.getTitles().forEach(this::onTitleChanged);
     catalog.setListener(this::onTitleChanged);
     // Another round fetches the pages that a new publisher's entry makes verifiable.
-    membership.addListener(member -> changeCount += member.enrolment().publisher() ? 1 : 0);
+    membership.addListener(
+        member -> enrolledPublisherCount += member.enrolment().publisher() ? 1 : 0);
+  }
+
+  public DeviceClock getClock() {
+    return clock;
   }
 
   public Catalog getCatalog() {
@@ -224,7 +255,11 @@ public final class LocalFiles implements ContentWriter.Listener {
    * start-up.
    */
   public long getChangeCount() {
-    return changeCount;
+    return changeCount + enrolledPublisherCount;
+  }
+
+  public long getEnrolledPublisherCount() {
+    return enrolledPublisherCount;
   }
 
   /** Opens a request. A whole copy completes it only if it still verifies. */
@@ -309,7 +344,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     for (Title title : titles) {
       Listing revived = publisher.findRevivedListing(title);
       if (revived != null) {
-        catalog.relabelListing(revived, revived.labels());
+        catalog.getSigner().relabelListing(revived, revived.labels());
       }
     }
     return titles;
@@ -323,6 +358,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     copies.getAll().forEach(custody::reviewCopy);
     space.evictExcess();
     maintenance.runDueTasks();
+    foreignTitles.releaseTitles();
   }
 
   @Override
@@ -335,6 +371,7 @@ public final class LocalFiles implements ContentWriter.Listener {
   public void onCopyCompleted(Copy copy) {
     changeCount++;
     knowledge.getDemand().recordReference(copy.getTitle().getSlot());
+    custody.onCopyCompleted(copy);
     villageCache.reviewCopy(copy);
     alerts.recordHeld(copy.getTitle());
     settleRequest(copy.getTitle());

@@ -22,6 +22,7 @@ import org.vikela.core.file.storage.Copy;
 import org.vikela.core.file.storage.Upload;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
@@ -84,8 +85,9 @@ public final class Publisher {
     PublishOptions options = upload.getOptions();
     Arguments.validateUploadedLength(upload);
     Title known = catalog.findTitle(upload.getId().word0());
+    Scope scope = editor.selectScope(upload.getId(), options);
     if (known != null && !options.reinstate()) {
-      requireNotRetracted(known);
+      requireNotRetracted(known, scope);
     }
     FileDescriptor descriptor = upload.finishContent();
     if (known != null && !known.getDescriptor().hasSameContent(descriptor)) {
@@ -107,8 +109,8 @@ public final class Publisher {
                 descriptor.id(),
                 descriptor.sizeBytes(),
                 Math.max(ttlMicros, getRemainingMicros(longest))));
-    Map<FileId, VillageSet> assignments = editor.planAssignments(descriptor.id(), options);
-    Title title = editor.listTitle(descriptor, options, ttlMicros);
+    Map<FileId, VillageSet> assignments = editor.planAssignments(scope, descriptor.id(), options);
+    Title title = editor.listTitle(scope, descriptor, options, ttlMicros);
     uploads.removeUpload(uploadId);
     Copy copy = copies.getOrCreateCopy(title);
     if (copy.isWhole() && reader.verifyChunks(copy)) {
@@ -116,7 +118,7 @@ public final class Publisher {
     } else {
       upload.convertToCopy(title);
     }
-    editor.replacePredecessors(title.getId(), options, assignments);
+    editor.replacePredecessors(scope, title.getId(), options, assignments);
     if (options.reinstate()) {
       catalog.getConfirmation().recordReinstatement(title);
     }
@@ -148,7 +150,7 @@ public final class Publisher {
             .audit(
                 new FileEvent.Published(
                     title.getId(), title.getSizeBytes(), catalog.getRemainingMicros(listing)));
-        catalog.relabelListing(listing, listing.labels());
+        catalog.getSigner().relabelListing(listing, listing.labels());
       }
     }
   }
@@ -172,10 +174,12 @@ public final class Publisher {
   }
 
   /** Refuses ended content, except a return to a version that this handset replaced itself. */
-  private void requireNotRetracted(Title title) {
-    for (Listing stated : title.getListings()) {
+  private void requireNotRetracted(Title title, Scope scope) {
+    List<Listing> visible = new ArrayList<>(title.getListings());
+    visible.removeIf(listing -> !listing.getScope().coversScope(scope));
+    for (Listing stated : visible) {
       Listing listing = title.getEffectiveListing(stated);
-      if (!title.isLive()
+      if (visible.stream().noneMatch(Listing::isLive)
           && listing.isRetracted()
           && (listing.isWithdrawn() || !catalog.isOwnLog(listing.signer()))) {
         Member publisher =

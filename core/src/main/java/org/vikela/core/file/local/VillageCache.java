@@ -1,8 +1,10 @@
 package org.vikela.core.file.local;
 
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.cache.VillageCopies;
+import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 
@@ -16,15 +18,19 @@ public final class VillageCache {
   private final VillageCopies villageCopies;
   private final PinQuota quota;
   private final int ownIndex;
-  private final boolean enabled;
+  private final Predicate<Title> isEligible;
 
   VillageCache(
-      Copies copies, VillageCopies villageCopies, PinQuota quota, int ownIndex, boolean enabled) {
+      Copies copies,
+      VillageCopies villageCopies,
+      PinQuota quota,
+      int ownIndex,
+      Predicate<Title> isEligible) {
     this.copies = copies;
     this.villageCopies = villageCopies;
     this.quota = quota;
     this.ownIndex = ownIndex;
-    this.enabled = enabled;
+    this.isEligible = isEligible;
   }
 
   /** Renews the news of this device's copies, takes those that the village lacks, and lists all. */
@@ -71,10 +77,10 @@ public final class VillageCache {
   /** A publisher's copy does not count, so that its village has a second one. */
   private boolean takeCopy(Copy copy) {
     boolean taken =
-        enabled
-            && copy.isWhole()
+        copy.isWhole()
             && !copy.isPublished()
             && !copy.hasFlag(Copy.Flag.VILLAGE_COPY)
+            && isEligible.test(copy.getTitle())
             && quota.hasRoomFor(copy);
     if (taken) {
       copies.commitFlag(copy, Copy.Flag.VILLAGE_COPY, true);

@@ -57,7 +57,8 @@ public record FileInfo(
       boolean assigned,
       @Nullable Withdrawal withdrawal,
       String contentKey,
-      List<String> overriddenNames) {}
+      List<String> overriddenNames,
+      TitleScope scope) {}
 
   /**
    * The id of the device that withdrew a title, and its {@code reason}, which may be empty.

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.Placement;
 import org.vikela.core.file.catalog.LogId;
@@ -19,9 +20,10 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Reconciles two catalogs whose digests differ. Logs are hashed into buckets, and only the logs of
- * buckets that differ are listed, so one change among n logs costs O(sqrt n) bytes. A few entries,
- * such as an alert or a withdrawal, are sent at once; more travel in batches, after notes.
+ * Reconciles the shared scopes of two catalogs whose digests differ. Logs are hashed into buckets,
+ * and only the logs of buckets that differ are listed, so one change among n logs costs O(sqrt n)
+ * bytes. A few entries, such as an alert or a withdrawal, are sent at once; more travel in batches,
+ * after notes.
  */
 final class CatalogSync {
   private static final int MAX_BUCKETS = 1_024;
@@ -33,6 +35,7 @@ final class CatalogSync {
 
   private final PublisherLogs logs;
   private final FileChannel channel;
+  private final SharedScopes scopes;
   private final Consumer<LogId> exportListener;
 
   /** The next sequence number to send, for each log that is shorter at the peer. */
@@ -49,7 +52,12 @@ final class CatalogSync {
   private int bucketCount = 1;
 
   /** {@code exportListener} gets the log of each page that is sent to the peer. */
-  CatalogSync(PublisherLogs logs, FileChannel channel, Consumer<LogId> exportListener) {
+  CatalogSync(
+      PublisherLogs logs,
+      FileChannel channel,
+      SharedScopes scopes,
+      Consumer<LogId> exportListener) {
+    this.scopes = scopes;
     this.logs = logs;
     this.channel = channel;
     this.exportListener = exportListener;
@@ -57,7 +65,7 @@ final class CatalogSync {
 
   void sendBuckets() {
     resetPeerEntryCounts();
-    bucketCount = Math.min(MAX_BUCKETS, 1 + (int) (2 * Math.sqrt(logs.getHeads().size())));
+    bucketCount = Math.min(MAX_BUCKETS, 1 + (int) (2 * Math.sqrt(peerEntryCounts.size())));
     ByteWriter record = RecordType.BUCKETS.createRecord().writeVarint(bucketCount - 1L);
     for (int digest : computeBucketDigests()) {
       record.writeInt(digest);
@@ -165,7 +173,8 @@ final class CatalogSync {
 
   /** The peer has this end's present logs, except those that the exchange shows to be shorter. */
   private void resetPeerEntryCounts() {
-    logs.getHeads().forEach((log, head) -> peerEntryCounts.put(log, head.entryCount()));
+    peerEntryCounts.clear();
+    streamSharedLogs().forEach(log -> peerEntryCounts.put(log, logs.getEntryCount(log)));
   }
 
   private void queueEntries(LogId log, int peerCount) {
@@ -180,15 +189,25 @@ final class CatalogSync {
   }
 
   private List<LogId> listLogs(BitSet buckets) {
-    return logs.getHeads().keySet().stream()
+    return streamSharedLogs()
         .filter(log -> buckets.get(getBucket(log)))
         .collect(Collectors.toList());
   }
 
   private int[] computeBucketDigests() {
     int[] digests = new int[bucketCount];
-    logs.getHeads().forEach((log, head) -> digests[getBucket(log)] += (int) head.getDigest());
+    logs.getHeads()
+        .forEach(
+            (log, head) -> digests[getBucket(log)] += isShared(log) ? (int) head.getDigest() : 0);
     return digests;
+  }
+
+  private Stream<LogId> streamSharedLogs() {
+    return logs.getHeads().keySet().stream().filter(this::isShared);
+  }
+
+  private boolean isShared(LogId log) {
+    return scopes.getScopes().containsScope(log.getScope());
   }
 
   private int getBucket(LogId log) {

@@ -98,7 +98,7 @@ final class ChunkReceiver {
   void setPlan(List<Download> downloads) {
     planned.clear();
     planned.addAll(downloads);
-    if (channel.getSession().isUplink()) {
+    if (channel.getSession().getPlan().betweenSites()) {
       // An uplink's bytes are paid for, so it fills no cache.
       BitSet awaitedSlots = demand.listAwaitedByOthers(channel.getSession().getPeer().index());
       planned.removeIf(
@@ -126,7 +126,7 @@ final class ChunkReceiver {
     Title title = download.title();
     if (planner.isStillUseful(download)) {
       Copy copy = copies.getOrCreateCopy(title);
-      if (channel.getSession().isUplink() && !planner.isNeeded(title)) {
+      if (channel.getSession().getPlan().betweenSites() && !planner.isNeeded(title)) {
         copies.commitFlag(copy, Copy.Flag.IN_TRANSIT, true);
       }
     }
@@ -201,6 +201,11 @@ final class ChunkReceiver {
   private boolean canStart(Download download, long promisedBytes) {
     return !claimedSlots.get(download.title().getSlot())
         && canContinue(download)
+        && channel
+            .getSession()
+            .getPlan()
+            .byteBudget()
+            .allowsTitle(promisedBytes + copies.getMissingBytes(download.title()))
         && space.canFit(download, promisedBytes);
   }
 

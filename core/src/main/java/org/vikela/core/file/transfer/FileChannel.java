@@ -32,7 +32,7 @@ final class FileChannel {
 
   /** Returns whether this end may send or receive content for {@code use} now. */
   boolean allowsContent(EnergyUse use) {
-    return spareJoules.applyAsDouble(use) > 0;
+    return spareJoules.applyAsDouble(use) > 0 && session.getPlan().byteBudget().allowsTitle(0);
   }
 
   void sendControl(ByteWriter record) {

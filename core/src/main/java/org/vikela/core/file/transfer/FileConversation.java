@@ -1,9 +1,9 @@
 package org.vikela.core.file.transfer;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.LogId;
-import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.catalog.TitleIndex;
 import org.vikela.core.file.local.LocalFiles;
 import org.vikela.core.session.Conversation;
@@ -19,11 +19,11 @@ final class FileConversation implements Conversation {
   /** A peer with another catalog is told the keys of this many live titles at most. */
   private static final int MAX_LISTED_KEYS = 1 << 16;
 
-  /** What a conversation leaves for later sessions. */
+  /** What a conversation leaves for other sessions. */
   @FunctionalInterface
   interface CloseListener {
     /**
-     * Reports the end of a session.
+     * Reports the end of a local session, or of a round or a download of a metered one.
      *
      * @param peerMissedChange whether this end changed after its last summary
      * @param gainedNews whether the session brought a whole copy or a catalog entry
@@ -34,11 +34,13 @@ final class FileConversation implements Conversation {
   private final LocalFiles files;
   private final Catalog catalog;
   private final FileChannel channel;
+  private final SharedScopes scopes;
   private final CatalogSync catalogSync;
   private final SummaryExchange summaries;
   private final ChunkSender sender;
   private final ChunkReceiver receiver;
   private final CloseListener closeListener;
+  private final @Nullable MeteredRounds meteredRounds;
   private TitleIndex index;
   private boolean roundOpen = true;
   private boolean reconciled;
@@ -51,6 +53,8 @@ final class FileConversation implements Conversation {
   /** How much this session's pages have changed the catalog's digest. */
   private long importedDigest;
 
+  private long reportedDigest;
+  private int reportedCount;
   private long statedVersion;
 
   FileConversation(
@@ -58,16 +62,19 @@ final class FileConversation implements Conversation {
       FileChannel channel,
       SummaryExchange summaries,
       BitSet claimedSlots,
+      @Nullable MeteredRounds meteredRounds,
       CloseListener closeListener) {
     this.files = files;
+    this.meteredRounds = meteredRounds;
     this.channel = channel;
     this.closeListener = closeListener;
     catalog = files.getCatalog();
-    catalogSync = new CatalogSync(catalog.getLogs(), channel, this::onPageExported);
+    scopes = new SharedScopes(catalog.getScopes(), channel);
+    catalogSync = new CatalogSync(catalog.getLogs(), channel, scopes, this::onPageExported);
     this.summaries = summaries;
     sender = new ChunkSender(channel, files.getReader(), files.getCustody());
     receiver = new ChunkReceiver(channel, files, claimedSlots);
-    index = catalog.getIndex();
+    index = getSharedIndex();
     statedVersion = computeVersion();
     if (channel.getSession().isInitiator()) {
       sendDigest();
@@ -81,16 +88,28 @@ final class FileConversation implements Conversation {
       return;
     }
     switch (type) {
-      case DIGEST -> onDigest(record.readLong(), record.readBoolean());
+      case DIGEST ->
+          onDigest(
+              record.readLong(),
+              record.readBoolean(),
+              record.hasRemaining() && record.readBoolean());
+      case SCOPES -> {
+        scopes.onPeerScopes(record);
+        updateScopes();
+      }
       case BUCKETS -> catalogSync.onBuckets(record);
       case HEADS -> catalogSync.onHeads(record);
       case PAGE -> importPage(record);
       case PULL -> catalogSync.onPull(record, this::sendDigest);
       case KEYS -> index = TitleIndex.readKeys(record.readSection(), catalog);
-      case NO_TITLES -> closeRound(record.readBoolean());
+      case NO_TITLES -> {
+        closeRound(record.readBoolean());
+        reportRound(false);
+      }
       case SUMMARY -> {
         closeRound(record.readBoolean());
         receiver.setPlan(summaries.onSummary(record, index));
+        reportRound(true);
       }
       case EVIDENCE -> summaries.onEvidence(record);
       case REFRESH -> refreshRequested = true;
@@ -98,14 +117,20 @@ final class FileConversation implements Conversation {
       case CANCEL -> sender.onCancel(record.readLong());
       case MANIFEST -> receiver.onManifest(record);
       case PIECE -> receiver.onPiece(record);
-      case DONE -> receiver.onDone(record);
+      case DONE -> {
+        receiver.onDone(record);
+        reportNews();
+      }
       case CUSTODY -> summaries.onCustody(record.readLong());
     }
   }
 
   @Override
   public boolean sendBulk() {
-    if (!roundOpen && (refreshRequested || statedVersion != computeVersion())) {
+    if (!roundOpen
+        && (refreshRequested
+            || statedVersion != computeVersion()
+            || (meteredRounds != null && meteredRounds.isRoundDue(receiver.isWaiting())))) {
       openRound();
     }
     return catalogSync.sendPages() || sender.sendBatch(receiver::isReceivingAbove);
@@ -125,16 +150,59 @@ final class FileConversation implements Conversation {
   @Override
   public void onClosed(boolean acknowledged) {
     receiver.onClosed();
-    closeListener.onClosed(
-        statedVersion != computeVersion(), receiver.getCompletedCount() > 0 || importedDigest != 0);
+    reportToListener();
+  }
+
+  private void reportRound(boolean withSummaries) {
+    if (meteredRounds != null) {
+      meteredRounds.onRoundClosed(withSummaries);
+      if (withSummaries || importedDigest != reportedDigest) {
+        reportToListener();
+      }
+    }
+  }
+
+  private void reportNews() {
+    if (meteredRounds != null) {
+      if (receiver.getCompletedCount() > reportedCount) {
+        meteredRounds.onDownloadCompleted();
+      }
+      reportToListener();
+    }
+  }
+
+  private void reportToListener() {
+    boolean gainedNews =
+        receiver.getCompletedCount() > reportedCount || importedDigest != reportedDigest;
+    reportedCount = receiver.getCompletedCount();
+    reportedDigest = importedDigest;
+    closeListener.onClosed(meteredRounds == null && statedVersion != computeVersion(), gainedNews);
   }
 
   /** Returns a value that changes with whatever the peer has not learned through this session. */
   private long computeVersion() {
-    return catalog.getLogs().getDigest()
-        - importedDigest
-        + files.getChangeCount()
-        - receiver.getCompletedCount();
+    long changeCount =
+        meteredRounds == null
+            ? files.getChangeCount() - receiver.getCompletedCount()
+            : files.getEnrolledPublisherCount();
+    return getSharedDigest() - importedDigest + changeCount;
+  }
+
+  private long getSharedDigest() {
+    return catalog.getLogs().getDigest(scopes.getScopes());
+  }
+
+  private TitleIndex getSharedIndex() {
+    return catalog.getIndex(scopes.getScopes());
+  }
+
+  /**
+   * The open round reconciles the new scopes, so their digest is no change that the peer missed.
+   */
+  private void updateScopes() {
+    long previousDigest = getSharedDigest();
+    scopes.updateScopes();
+    statedVersion += getSharedDigest() - previousDigest;
   }
 
   private void openRound() {
@@ -159,7 +227,7 @@ final class FileConversation implements Conversation {
         .getConfirmation()
         .recordReconciliation(
             channel.getSession().getPeer().index(),
-            peerConfirmed,
+            peerConfirmed && scopes.includesOwnScope(),
             importedDigest != 0 && !peerLagged);
     files.onCatalogReconciled();
   }
@@ -173,35 +241,41 @@ final class FileConversation implements Conversation {
   }
 
   private void importPage(ByteReader record) {
-    long previousDigest = catalog.getLogs().getDigest();
+    long previousDigest = getSharedDigest();
     pageUnverified |= !catalog.getLogs().importPage(record, channel.getSession().getPeer());
     catalog.getConfirmation().recordReceivedPage();
-    importedDigest += catalog.getLogs().getDigest() - previousDigest;
+    importedDigest += getSharedDigest() - previousDigest;
   }
 
   private void sendDigest() {
-    index = catalog.getIndex();
-    channel.sendControl(
+    updateScopes();
+    index = getSharedIndex();
+    ByteWriter record =
         RecordType.DIGEST
             .createRecord()
-            .writeLong(catalog.getLogs().getDigest())
-            .writeBoolean(catalog.getConfirmation().isConfirmed()));
+            .writeLong(getSharedDigest())
+            .writeBoolean(catalog.getConfirmation().isConfirmed());
+    channel.sendControl(
+        meteredRounds == null ? record : record.writeBoolean(meteredRounds.needsSummaries()));
   }
 
-  private void onDigest(long peerDigest, boolean peerConfirmed) {
+  private void onDigest(long peerDigest, boolean peerConfirmed, boolean peerNeedsSummaries) {
     roundOpen = true;
-    boolean equal = peerDigest == catalog.getLogs().getDigest();
+    updateScopes();
+    boolean equal = peerDigest == getSharedDigest();
     if (!equal && !reconciled) {
       reconciled = true;
       catalogSync.sendBuckets();
-    } else if (catalog.getTitles().isEmpty()) {
+    } else if ((meteredRounds != null && !meteredRounds.needsSummaries() && !peerNeedsSummaries)
+        || getSharedIndex().isEmpty()) {
       closeRound(peerConfirmed);
+      reportRound(false);
       channel.sendControl(
           RecordType.NO_TITLES
               .createRecord()
               .writeBoolean(catalog.getConfirmation().isConfirmed()));
     } else {
-      index = equal ? catalog.getIndex() : sendKeys();
+      index = equal ? getSharedIndex() : sendKeys();
       summaries.sendOpening(index);
     }
   }
@@ -210,7 +284,7 @@ final class FileConversation implements Conversation {
   private TitleIndex sendKeys() {
     ByteWriter keys = new ByteWriter();
     catalog.getTitles().stream()
-        .filter(Title::isLive)
+        .filter(title -> title.isLive() && scopes.getScopes().containsAny(title.getScopes()))
         .limit(MAX_LISTED_KEYS)
         .forEach(title -> keys.writeLong(title.getKey()));
     channel.sendControl(RecordType.KEYS.createRecord().writeSection(keys));

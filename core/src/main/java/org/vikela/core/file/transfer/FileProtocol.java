@@ -28,6 +28,8 @@ public final class FileProtocol implements Protocol {
   private final ToDoubleFunction<EnergyUse> spareJoules;
   private final BitSet claimedSlots = new BitSet();
   private BitSet announcedSlots = new BitSet();
+  private BitSet meteredSlots = new BitSet();
+  private long newsCount;
 
   public FileProtocol(
       LocalFiles files,
@@ -45,7 +47,23 @@ public final class FileProtocol implements Protocol {
   /** Tells the neighbors in range that the app has published, withdrawn or requested a title. */
   public void announceChange() {
     sessions.getOpenSessions().forEach(Session::requestPoll);
+    newsCount++;
+    sessions.getUplinks().pollAll();
     sessions.reopen(index -> true, Reopening.PREFERRED);
+  }
+
+  /**
+   * Lets each metered session decide whether it needs a round, if demands or holdings have changed.
+   */
+  private void announceToMeteredPeers(boolean gainedNews) {
+    if (sessions.getUplinks().getSessionCount() > 0) {
+      BitSet awaitedSlots = files.getKnowledge().getDemand().listAwaited();
+      if (gainedNews || !awaitedSlots.equals(meteredSlots)) {
+        meteredSlots = awaitedSlots;
+        newsCount++;
+        sessions.getUplinks().pollAll();
+      }
+    }
   }
 
   /** Asks the other sites for the titles that {@code sourceIndex} has begun to wait for. */
@@ -89,16 +107,25 @@ public final class FileProtocol implements Protocol {
             spareJoules,
             () -> sharedBatchBytes / Math.max(1, sessions.getOpenSessions().size()));
     int attendeeCount = session.getPlan().crowded() ? countAttendees() : 0;
+    SummaryExchange summaries =
+        new SummaryExchange(channel, files, membership.isOfOwnVillage(peer), attendeeCount);
+    boolean metered = session.getPlan().isMetered();
     return new FileConversation(
         files,
         channel,
-        new SummaryExchange(channel, files, membership.isOfOwnVillage(peer), attendeeCount),
+        summaries,
         claimedSlots,
+        metered ? new MeteredRounds(files, summaries, files.getClock(), () -> newsCount) : null,
         (peerMissedChange, gainedNews) -> {
           files.onSessionClosed();
           announceDemandToUplinks(peer.index());
+          announceToMeteredPeers(gainedNews);
           // A summary has room for only some demands, and an uplink carries no title without one.
-          boolean demandsRemain = gainedNews && session.isUplink() && hasUnmetDemands(peer.index());
+          boolean demandsRemain =
+              gainedNews
+                  && !metered
+                  && session.getPlan().betweenSites()
+                  && hasUnmetDemands(peer.index());
           if (peerMissedChange || gainedNews) {
             sessions.reopen(
                 index -> index == peer.index() ? peerMissedChange || demandsRemain : gainedNews,

@@ -24,7 +24,7 @@ import org.vikela.core.wire.ByteWriter;
 enum RecordType {
   /**
    * The sum of the first 8 bytes of each log's chain hash (8), and whether the catalog is confirmed
-   * (1).
+   * (1). On a metered link, also whether the sender needs summaries (1).
    */
   DIGEST(1),
   /** The bucket count less 1, and each bucket's digest (4). */
@@ -43,7 +43,7 @@ enum RecordType {
    * the signed order of all keys.
    */
   KEYS(6),
-  /** Whether the catalog is confirmed (1). */
+  /** Whether the catalog is confirmed (1). It ends a round that needs no summaries. */
   NO_TITLES(7),
   /**
    * Whether the catalog is confirmed (1), the sets of a {@link FileSummary}, the set of requested
@@ -73,7 +73,12 @@ enum RecordType {
   /** Whether the fetch was refused (1), and the custodians. */
   DONE(15),
   /** The key of a received title whose custody the sender of this record has committed. */
-  CUSTODY(16);
+  CUSTODY(16),
+  /**
+   * The sender's {@code ScopeSet}, if it is not what the roster gives it. Digests, buckets and
+   * positions cover the scopes that both ends replicate.
+   */
+  SCOPES(17);
 
   private static final RecordType[] VALUES = values();
 

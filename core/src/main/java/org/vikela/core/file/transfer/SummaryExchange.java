@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.cache.CacheKnowledge;
 import org.vikela.core.cache.CustodyEvidence.Custodian;
@@ -52,8 +53,10 @@ final class SummaryExchange {
   private final boolean sameVillage;
   private final boolean crowded;
   private final int attendeeCount;
-  private TitleIndex index;
+  private TitleIndex index = TitleIndex.EMPTY;
   private @Nullable BitSet openingInVillage;
+  private @Nullable FileSummary peerSummary;
+  private BitSet statedHoldings = new BitSet();
   private boolean peerCounted;
 
   SummaryExchange(FileChannel channel, LocalFiles files, boolean sameVillage, int attendeeCount) {
@@ -62,7 +65,7 @@ final class SummaryExchange {
     this.sameVillage = sameVillage;
     catalog = files.getCatalog();
     copies = files.getCopies();
-    ownDemands = () -> files.listDemands(channel.getSession().isUplink());
+    ownDemands = () -> files.listDemands(channel.getSession().getPlan().betweenSites());
     custody = files.getCustody();
     villageCache = files.getVillageCache();
     removals = files.getRemovals();
@@ -70,7 +73,6 @@ final class SummaryExchange {
     planner = files.getPlanner();
     peerIndex = channel.getSession().getPeer().index();
     crowded = channel.getSession().getPlan().crowded();
-    index = catalog.getIndex();
   }
 
   /** Sends the first summary of a round. The other end answers with its own. */
@@ -85,6 +87,7 @@ final class SummaryExchange {
   List<Download> onSummary(ByteReader record, TitleIndex agreedIndex) {
     index = agreedIndex;
     FileSummary summary = FileSummary.read(record, index);
+    peerSummary = summary;
     if (openingInVillage == null) {
       sendSummary(sameVillage ? createSummary().subtractOpening(summary) : createSummary());
     } else if (sameVillage) {
@@ -135,6 +138,7 @@ final class SummaryExchange {
   }
 
   private void sendSummary(FileSummary summary) {
+    statedHoldings = summary.held();
     ByteWriter record =
         RecordType.SUMMARY.createRecord().writeBoolean(catalog.getConfirmation().isConfirmed());
     channel.sendControl(summary.write(record, index));
@@ -144,13 +148,6 @@ final class SummaryExchange {
     BitSet ownVillageCopies = villageCache.reviewCopies();
     VillageCopies villageCopies = knowledge.getVillageCopies();
     BitSet inVillage = sameVillage ? villageCopies.listFresh() : villageCopies.listKnown();
-    List<Demand> demands = ownDemands.get();
-    // Another village can help only with the titles that this one lacks.
-    BitSet excludedSlots = sameVillage ? new BitSet() : (BitSet) inVillage.clone();
-    boolean uplink = channel.getSession().isUplink();
-    BitSet wholeSlots = uplink ? copies.listSlots(Copy::isWhole) : new BitSet();
-    excludedSlots.or(wholeSlots);
-    demands.addAll(knowledge.getDemand().listRelayed(excludedSlots, uplink, wholeSlots));
     return new FileSummary(
         // Two damaged copies can repair each other.
         copies.listSlots(copy -> copy.isWhole() || (copy.isPinned() && copy.hasManifest())),
@@ -159,12 +156,57 @@ final class SummaryExchange {
         inVillage,
         sameVillage ? ownVillageCopies : new BitSet(),
         knowledge.getReplicas().listConfined(),
-        demands);
+        listDemands());
+  }
+
+  /** Returns the titles that a metered session should try to fetch, for this device or another. */
+  BitSet listWantedSlots() {
+    BitSet slots = knowledge.getDemand().listAwaitedByOthers(peerIndex);
+    slots.andNot(copies.listSlots(Copy::isWhole));
+    listDemands().forEach(demand -> slots.set(demand.slot()));
+    slots.stream()
+        .filter(slot -> !fitsByteBudget(slot))
+        .boxed()
+        .collect(Collectors.toList())
+        .forEach(slots::clear);
+    return slots;
+  }
+
+  /** Returns the titles that this end last offered. */
+  BitSet getStatedHoldings() {
+    return statedHoldings;
+  }
+
+  /** Returns the summary that the peer last sent. */
+  @Nullable FileSummary findPeerSummary() {
+    return peerSummary;
+  }
+
+  private boolean fitsByteBudget(int slot) {
+    return channel
+        .getSession()
+        .getPlan()
+        .byteBudget()
+        .allowsTitle(copies.getMissingBytes(catalog.getTitle(slot)));
+  }
+
+  private List<Demand> listDemands() {
+    List<Demand> demands = ownDemands.get();
+    // Another village can help only with the titles that this one lacks.
+    BitSet excludedSlots = sameVillage ? new BitSet() : knowledge.getVillageCopies().listKnown();
+    boolean uplink = channel.getSession().getPlan().betweenSites();
+    BitSet wholeSlots = uplink ? copies.listSlots(Copy::isWhole) : new BitSet();
+    excludedSlots.or(wholeSlots);
+    demands.addAll(knowledge.getDemand().listRelayed(excludedSlots, uplink, wholeSlots));
+    if (channel.getSession().getPlan().isMetered()) {
+      demands.removeIf(demand -> !fitsByteBudget(demand.slot()));
+    }
+    return demands;
   }
 
   private void recordDemands(FileSummary summary) {
     DemandTable demand = knowledge.getDemand();
-    boolean uplink = channel.getSession().isUplink();
+    boolean uplink = channel.getSession().getPlan().betweenSites();
     if (crowded && !sameVillage && !uplink) {
       // This device is unlikely to meet the peer's village again in time to help.
       summary.demands().forEach(demand::countRequester);
@@ -178,6 +220,12 @@ final class SummaryExchange {
           }
         }
       }
+    }
+    if (channel.getSession().getPlan().isMetered()) {
+      // Otherwise a hub would fetch a title again for a request that has ended.
+      BitSet statedSlots = new BitSet();
+      summary.demands().forEach(news -> statedSlots.set(news.slot()));
+      demand.removeUnstated(peerIndex, statedSlots);
     }
     BitSet satisfiedSlots = (BitSet) summary.held().clone();
     if (uplink) {

@@ -28,13 +28,18 @@ import org.vikela.core.kernel.Age;
  * @param successorIndex the entry that was appended when this one was accepted, or when its missing
  *     note arrived; otherwise 0
  * @param accepted whether the successor repeats this entry
+ * @param mayHaveBeenMessage whether a client may have read this {@code QUARANTINED} entry as a
+ *     message before its successor was appended
  * @param deleted whether the entry is deleted. A gap then keeps its kind, and takes no marks.
+ * @param status what the destination has stated about the note; a tombstone keeps its states
  * @param messageId null for a gap or an {@code ELSEWHERE} entry
  * @param message null unless the kind is {@code MESSAGE} or {@code QUARANTINED}
  * @param retractedId set only in the tombstone of a retraction that applies: the note that it
  *     retracts
  * @param correctedIds the notes that this one replaces; a tombstone keeps them
  * @param repeatedMessageId as in {@link Message}; a tombstone keeps it
+ * @param dispute null unless a retraction of the note is disputed or decided; a tombstone keeps it
+ * @param undecided whether the entry is the tombstone of a correction that awaits a decision
  */
 public record InboxEntry(
     long index,
@@ -54,14 +59,26 @@ public record InboxEntry(
     long acceptedFromIndex,
     long successorIndex,
     boolean accepted,
+    boolean mayHaveBeenMessage,
     boolean deleted,
     InboxMarks marks,
+    NoteStatus status,
     @Nullable Long messageId,
     @Nullable Message message,
     @Nullable Long retractedId,
     List<Long> correctedIds,
-    @Nullable Long repeatedMessageId) {
+    @Nullable Long repeatedMessageId,
+    @Nullable Dispute dispute,
+    boolean undecided) {
   public static final int MAX_SEPARATE_GAPS = 256;
+
+  /**
+   * A revoked handset's retraction of a note.
+   *
+   * @param decision the number of the last decision, or 0. It is equal on every member; an odd one
+   *     accepts, and an even one rejects.
+   */
+  public record Dispute(long retractionId, long decision) {}
 
   /** What an entry stands for. */
   public enum Kind {
@@ -100,14 +117,12 @@ public record InboxEntry(
    *     warning, and not be forwarded.
    * @param rejectedRetractionId a retraction of it that a person has rejected; null if either of
    *     those is set
-   * @param retractionDecision the number of the last decision about that retraction, or 0. It is
-   *     equal on every member; an odd one accepts, and an even one rejects.
    * @param correctionId the latest note by which its sender has replaced it
-   * @param disputedCorrectionId a later correction by a revoked handset, which no person has
+   * @param disputedCorrectionId a later correction that is quarantined, and that no person has
    *     accepted or rejected. The note must be shown with a warning.
    * @param missingCorrectionId a correction of it that a member has held back, and this inbox
    *     lacks; null if either of those is set. The note must be shown with a warning.
-   * @param rejected whether a person has rejected this note of a revoked handset
+   * @param rejected whether a person has rejected this quarantined note
    */
   public record Message(
       long messageId,
@@ -122,7 +137,6 @@ public record InboxEntry(
       @Nullable Long retractionId,
       @Nullable Long disputedRetractionId,
       @Nullable Long rejectedRetractionId,
-      long retractionDecision,
       @Nullable Long correctionId,
       @Nullable Long disputedCorrectionId,
       @Nullable Long missingCorrectionId,

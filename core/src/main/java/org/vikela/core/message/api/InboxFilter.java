@@ -1,6 +1,7 @@
 package org.vikela.core.message.api;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -32,13 +33,11 @@ public record InboxFilter(
     this(unread, priority, answered, forwarded, setAside, sender, destination, null);
   }
 
-  /** The number of consecutive entries whose digests are stored together. */
-  public static final int DIGESTS_PER_PAGE = 64;
-
-  /** Rules an entry out by the digest of its text, before it is read. */
+  /** Rules entries out by the index, before they are read. */
   @FunctionalInterface
-  public interface DigestTest {
-    boolean mayMatch(Member sender, byte[] digest);
+  public interface TermTest {
+    /** Returns whether the entry at an offset of {@code page} may match, if it has a sender. */
+    BiPredicate<Member, Integer> testPage(TermPage page);
   }
 
   /**

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What people and programs have done with an inbox entry. The members of a facility share these.
  *
  * @param setAsideReason why a records system refused the entry, or null
+ * @param failingReason the error for which a forwarder is repeating the entry's post, or null
  * @param possiblyForwarded whether a post of the note got no answer, and will not be repeated
  * @param forwardedHere whether {@code forwarded} also stands for this member's forwarder, for which
  *     the other members' retention waits
@@ -15,6 +16,7 @@ public record InboxMarks(
     boolean answered,
     boolean forwarded,
     @Nullable String setAsideReason,
+    @Nullable String failingReason,
     boolean possiblyForwarded,
     boolean forwardedHere) {
   public static final int MAX_REASON_LENGTH = 1_000;
@@ -23,6 +25,8 @@ public record InboxMarks(
    * New values of marks. A null leaves its mark unchanged.
    *
    * @param setAsideReason empty to remove the mark
+   * @param failingReason empty to remove the mark, as {@code forwarded} or {@code setAsideReason}
+   *     do
    * @param possiblyForwarded true to set that mark, which is never cleared
    */
   public record Update(
@@ -30,19 +34,25 @@ public record InboxMarks(
       @Nullable Boolean answered,
       @Nullable Boolean forwarded,
       @Nullable String setAsideReason,
+      @Nullable String failingReason,
       boolean possiblyForwarded) {
     public Update(
         @Nullable Boolean read,
         @Nullable Boolean answered,
         @Nullable Boolean forwarded,
         @Nullable String setAsideReason) {
-      this(read, answered, forwarded, setAsideReason, false);
+      this(read, answered, forwarded, setAsideReason, null, false);
     }
 
     /** Returns this update without the values that state that someone has the note. */
     public Update omitSetMarks() {
       return new Update(
-          omitIfTrue(read), omitIfTrue(answered), omitIfTrue(forwarded), setAsideReason);
+          omitIfTrue(read),
+          omitIfTrue(answered),
+          omitIfTrue(forwarded),
+          setAsideReason,
+          failingReason,
+          false);
     }
 
     private static @Nullable Boolean omitIfTrue(@Nullable Boolean value) {

@@ -29,7 +29,8 @@ public record NoteContent(
     List<AttachmentDescriptor> attachments,
     String author,
     boolean retraction,
-    List<Long> correctedIds) {
+    List<Long> correctedIds,
+    @Nullable Onward onward) {
   public static final int MAX_AUTHOR_LENGTH = 100;
   public static final int MAX_CORRECTED_IDS = 64;
 
@@ -38,7 +39,15 @@ public record NoteContent(
 
   public NoteContent(String contentType, byte[] body) {
     this(
-        contentType, body, null, null, Collections.emptyList(), "", false, Collections.emptyList());
+        contentType,
+        body,
+        null,
+        null,
+        Collections.emptyList(),
+        "",
+        false,
+        Collections.emptyList(),
+        null);
   }
 
   public @Nullable Long getRetractedId() {
@@ -53,7 +62,7 @@ public record NoteContent(
   /** Returns this content as an ordinary reply. */
   public NoteContent toReply() {
     return new NoteContent(
-        contentType, body, inReplyTo, rootId, attachments, author, false, correctedIds);
+        contentType, body, inReplyTo, rootId, attachments, author, false, correctedIds, onward);
   }
 
   /** Returns whether {@code contentType} is that of an ODK submission. */

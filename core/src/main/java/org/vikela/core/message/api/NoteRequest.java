@@ -20,6 +20,7 @@ import org.vikela.core.kernel.Micros;
  * @param retraction set only by {@link org.vikela.core.message.NoteRecalls}
  * @param correctedIds empty, or the id of the sent note that this one corrects. The device adds
  *     that note's other versions.
+ * @param onward set only by the device, for a note that it sends onward
  */
 public record NoteRequest(
     String destination,
@@ -33,7 +34,8 @@ public record NoteRequest(
     List<Attachment> attachments,
     String author,
     boolean retraction,
-    List<Long> correctedIds) {
+    List<Long> correctedIds,
+    @Nullable Onward onward) {
   public static final int MAX_BODY_BYTES = 64 << 10;
   public static final long MAX_TTL_MICROS = 365 * Micros.DAY;
   public static final int MAX_CONTENT_TYPE_LENGTH = 2_560;
@@ -59,7 +61,8 @@ public record NoteRequest(
         Collections.emptyList(),
         "",
         false,
-        Collections.emptyList());
+        Collections.emptyList(),
+        null);
   }
 
   public NoteContent getContent() {
@@ -76,7 +79,8 @@ public record NoteRequest(
         attachments.stream().map(Attachment::getDescriptor).collect(Collectors.toList()),
         author,
         retraction,
-        correctedIds);
+        correctedIds,
+        onward);
   }
 
   public NoteRequest withReferences(@Nullable Long nextInReplyTo, @Nullable Long nextResendOf) {
@@ -92,7 +96,8 @@ public record NoteRequest(
         attachments,
         author,
         retraction,
-        correctedIds);
+        correctedIds,
+        onward);
   }
 
   public NoteRequest withAttachments(List<Attachment> nextAttachments) {
@@ -108,7 +113,8 @@ public record NoteRequest(
         nextAttachments,
         author,
         retraction,
-        correctedIds);
+        correctedIds,
+        onward);
   }
 
   public NoteRequest withAuthor(String nextAuthor) {
@@ -124,7 +130,8 @@ public record NoteRequest(
         attachments,
         nextAuthor,
         retraction,
-        correctedIds);
+        correctedIds,
+        onward);
   }
 
   public NoteRequest withCorrectedIds(List<Long> nextCorrectedIds) {
@@ -140,7 +147,25 @@ public record NoteRequest(
         attachments,
         author,
         retraction,
-        nextCorrectedIds);
+        nextCorrectedIds,
+        onward);
+  }
+
+  public NoteRequest withOnward(Onward nextOnward) {
+    return new NoteRequest(
+        destination,
+        body,
+        priority,
+        ttlMicros,
+        contentType,
+        idempotencyKey,
+        inReplyTo,
+        resendOf,
+        attachments,
+        author,
+        retraction,
+        correctedIds,
+        nextOnward);
   }
 
   public NoteRequest toRetraction(long retractedId) {
@@ -156,7 +181,8 @@ public record NoteRequest(
         attachments,
         author,
         true,
-        correctedIds);
+        correctedIds,
+        onward);
   }
 
   /** Returns this request with a longer time to live, of at most {@link #MAX_TTL_MICROS}. */
@@ -174,7 +200,8 @@ public record NoteRequest(
         attachments,
         author,
         retraction,
-        correctedIds);
+        correctedIds,
+        onward);
   }
 
   /** Returns a request with the default time to live, no content type and no idempotency key. */

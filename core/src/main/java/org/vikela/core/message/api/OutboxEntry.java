@@ -13,7 +13,8 @@ import org.vikela.core.kernel.Age;
  * @param savedWallMillis the wall clock when the note was saved, for display only
  * @param age the time since then
  * @param reason set only if {@code state} is {@code UNDELIVERABLE}
- * @param overdue whether the note is urgent and unconfirmed, and needs escalation by other means
+ * @param overdue whether the note is urgent and unconfirmed or unseen, and needs escalation by
+ *     other means
  * @param dismissed whether a person has dismissed the warning about the note
  * @param resentAs the id of the note that replaces this one
  * @param retractionId the id of the note that retracts this one

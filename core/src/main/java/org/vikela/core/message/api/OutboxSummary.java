@@ -12,10 +12,21 @@ import org.jspecify.annotations.Nullable;
  *     sent again, corrected nor retracted
  * @param receiptDelayMicros the moving average of the time from sending to receipt; null before the
  *     first receipt
+ * @param unseenCount the recent referrals that have arrived, and are overdue for lack of a status
  */
 public record OutboxSummary(
     int pendingCount,
     int urgentCount,
     long oldestMicros,
     int failedUrgentCount,
-    @Nullable Long receiptDelayMicros) {}
+    @Nullable Long receiptDelayMicros,
+    int unseenCount) {
+  public OutboxSummary(
+      int pendingCount,
+      int urgentCount,
+      long oldestMicros,
+      int failedUrgentCount,
+      @Nullable Long receiptDelayMicros) {
+    this(pendingCount, urgentCount, oldestMicros, failedUrgentCount, receiptDelayMicros, 0);
+  }
+}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
@@ -19,9 +20,11 @@ import org.vikela.core.wire.FieldReader;
 final class AttachmentStore {
   private final Transaction transaction;
   private final TieredTable sets;
+  private final OwnIndexes ownIndexes;
   private BiConsumer<Integer, Long> changeListener = (sender, messageId) -> {};
 
-  AttachmentStore(Transaction transaction) {
+  AttachmentStore(Transaction transaction, OwnIndexes ownIndexes) {
+    this.ownIndexes = ownIndexes;
     this.transaction = transaction;
     sets =
         TieredTable.forIndex(
@@ -33,7 +36,18 @@ final class AttachmentStore {
   }
 
   @Nullable AttachmentSet findSet(int sender, long messageId) {
-    return findSet(AttachmentSet.encodeKey(sender, messageId));
+    return findSet(findKey(sender, messageId));
+  }
+
+  /** An own note's set has the index that this device had when it sent the note. */
+  byte[] findKey(int sender, long messageId) {
+    for (int former : ownIndexes.former()) {
+      byte[] key = AttachmentSet.encodeKey(former, messageId);
+      if (sender == ownIndexes.current() && findSet(key) != null) {
+        return key;
+      }
+    }
+    return AttachmentSet.encodeKey(sender, messageId);
   }
 
   /** Finds a set by its own key or by that of one of its fragments. */

@@ -30,7 +30,7 @@ public final class Attachments {
   public Attachments(Kernel kernel, Membership membership) {
     clock = kernel.getClock();
     selfIndex = membership.getSelf().index();
-    store = new AttachmentStore(kernel.getTransaction());
+    store = new AttachmentStore(kernel.getTransaction(), membership.getOwnIndexes());
     sent = new SentAttachments(kernel, membership, store);
     syncTimes = new MemberSyncTimes(kernel, membership);
     new AttachmentRepair(kernel.getTransaction(), clock, store).repairDamage();
@@ -53,7 +53,7 @@ public final class Attachments {
 
   /** Lists the attachments of an outbox note, whose envelope has {@code descriptors}. */
   public AttachmentList listSent(long messageId, List<AttachmentDescriptor> descriptors) {
-    return listAttachments(AttachmentSet.encodeKey(selfIndex, messageId), descriptors, true);
+    return listAttachments(store.findKey(selfIndex, messageId), descriptors, true);
   }
 
   /** Lists the attachments of an inbox note, whose envelope has {@code descriptors}. */

@@ -43,23 +43,26 @@ public final class ReceivedAttachments {
   private final Membership membership;
   private final AttachmentStore store;
   private final BiPredicate<Integer, Long> isInInbox;
+  private final BiPredicate<Integer, Long> isDeleted;
   private final LongPredicate isDeletedOnlyLocally;
 
   /**
-   * {@code isInInbox} tests a sender's index and a message id, and {@code isDeletedOnlyLocally} a
-   * message id.
+   * {@code isInInbox} and {@code isDeleted} test a sender's index and a message id, and {@code
+   * isDeletedOnlyLocally} a message id.
    */
   public ReceivedAttachments(
       Kernel kernel,
       Membership membership,
       Attachments attachments,
       BiPredicate<Integer, Long> isInInbox,
+      BiPredicate<Integer, Long> isDeleted,
       LongPredicate isDeletedOnlyLocally) {
     this.kernel = kernel;
     transaction = kernel.getTransaction();
     clock = kernel.getClock();
     this.membership = membership;
     this.isInInbox = isInInbox;
+    this.isDeleted = isDeleted;
     this.isDeletedOnlyLocally = isDeletedOnlyLocally;
     store = attachments.getStore();
   }
@@ -79,10 +82,7 @@ public final class ReceivedAttachments {
       byte[] key, int destination, boolean sharedCopy, Fragment fragment, boolean senderRevoked) {
     AttachmentSet set = sharedCopy ? store.findSet(key) : findSetFor(key, destination);
     if (set == null) {
-      set = new AttachmentSet(key, destination);
-      set.setRemainingMicros(clock, fragment.ttlSeconds() * Micros.SECOND);
-      set.linked = isInInbox.test(set.sender, set.messageId);
-      store.markOrphan(set);
+      set = createSet(key, destination, sharedCopy, fragment);
     }
     Slot known = set.slots.get(fragment.position());
     if (set.erased) {
@@ -117,6 +117,21 @@ public final class ReceivedAttachments {
     }
     store.saveSet(set);
     return FragmentOutcome.STORED;
+  }
+
+  /** A note that had no attachment when it was deleted has left no set that refuses a late one. */
+  private AttachmentSet createSet(
+      byte[] key, int destination, boolean sharedCopy, Fragment fragment) {
+    AttachmentSet set = new AttachmentSet(key, destination);
+    set.setRemainingMicros(clock, fragment.ttlSeconds() * Micros.SECOND);
+    set.erased = !sharedCopy && isDeleted.test(set.sender, set.messageId);
+    set.linked = set.erased || isInInbox.test(set.sender, set.messageId);
+    if (set.erased) {
+      store.saveSet(set);
+    } else {
+      store.markOrphan(set);
+    }
+    return set;
   }
 
   /**

@@ -291,6 +291,13 @@ public final class SentAttachments {
    */
   public void reportUndeliverable(ReceiptHash hash, boolean replaced) {
     removeSealedForm(hash, (set, sent) -> set.undeliverable |= !replaced);
+    // A fragment with a receipt can belong to an attachment that lacks its completion receipt.
+    SentFragment receipted = replaced ? null : findSealedForm(hash);
+    AttachmentSet set = receipted == null ? null : store.findSet(selfIndex, receipted.messageId());
+    Slot slot = set == null || receipted == null ? null : set.slots.get(receipted.position());
+    if (set != null && slot != null && !slot.isConfirmed()) {
+      markUndeliverable(set.messageId);
+    }
   }
 
   /**

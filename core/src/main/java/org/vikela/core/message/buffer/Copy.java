@@ -37,6 +37,7 @@ public final class Copy implements RoutedNote {
   private static final int PLACEHOLDER_TAG = 11;
   private static final int SPARE_KEPT_TAG = 12;
   private static final int RETAINED_TAG = 13;
+  private static final int STATUS_TAG = 20;
 
   private final long messageId;
   private final long hashSuffix;
@@ -46,6 +47,7 @@ public final class Copy implements RoutedNote {
   private final int sizeBytes;
   private final boolean sentUrgent;
   private final boolean fragment;
+  private final boolean status;
   private final int sender;
   private final int destination;
   private final long senderIncarnation;
@@ -94,6 +96,7 @@ public final class Copy implements RoutedNote {
     sentUrgent = header.priority() == Priority.URGENT;
     urgent = sentUrgent;
     fragment = header.isFragment();
+    status = fragment && header.isStatus();
     this.stampMicros = stampMicros;
     excessCode = age.getExcessCode();
     createdMicros = stampMicros - age.minimumMicros();
@@ -128,6 +131,7 @@ public final class Copy implements RoutedNote {
     spareKept = fields.getBoolean(SPARE_KEPT_TAG);
     retained = fields.getBoolean(RETAINED_TAG);
     fragment = fields.getBoolean(FRAGMENT_TAG);
+    status = fields.getBoolean(STATUS_TAG);
     mayHaveLeft = true;
   }
 
@@ -146,7 +150,8 @@ public final class Copy implements RoutedNote {
             .writeBoolean(PLACEHOLDER_TAG, placeholder)
             .writeBoolean(SPARE_KEPT_TAG, spareKept)
             .writeBoolean(RETAINED_TAG, retained)
-            .writeBoolean(FRAGMENT_TAG, fragment);
+            .writeBoolean(FRAGMENT_TAG, fragment)
+            .writeBoolean(STATUS_TAG, status);
     return (excessCode == 0 ? fields : fields.writeVarint(EXCESS_TAG, excessCode)).toByteArray();
   }
 
@@ -237,9 +242,19 @@ public final class Copy implements RoutedNote {
     retained = true;
   }
 
-  /** Returns whether this is a part of an attachment, which is in no stream and never urgent. */
+  /** Returns whether this is a status or an attachment's part: in no stream, and never urgent. */
   public boolean isFragment() {
     return fragment;
+  }
+
+  /** Returns whether this is the status of a note, which travels as a routine note does. */
+  @Override
+  public boolean isStatus() {
+    return status;
+  }
+
+  public boolean isAttachment() {
+    return fragment && !status;
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -50,7 +51,7 @@ public final class CopyBuffer {
 
   private final Transaction transaction;
   private final DeviceClock clock;
-  private final int selfIndex;
+  private final OwnIndexes ownIndexes;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
   private final SortedCopies sorted = new SortedCopies();
   private final RelayQuota quota = RelayQuota.createForNotes();
@@ -71,6 +72,7 @@ public final class CopyBuffer {
   private int ownCount;
   private int placeholderCount;
   private int ownFragmentCount;
+  private int ownStatusCount;
   private int relayedFragmentCount;
   private int retainedCount;
   private int urgentCount;
@@ -82,9 +84,10 @@ public final class CopyBuffer {
    *
    * @param priorityInherited whether an urgent note makes its predecessors urgent
    */
-  public CopyBuffer(Kernel kernel, int selfIndex, boolean priorityInherited, ChangeQueue changes) {
+  public CopyBuffer(
+      Kernel kernel, OwnIndexes ownIndexes, boolean priorityInherited, ChangeQueue changes) {
     transaction = kernel.getTransaction();
-    this.selfIndex = selfIndex;
+    this.ownIndexes = ownIndexes;
     this.changes = changes;
     inheritance = new PriorityInheritance(this, priorityInherited);
     incarnation = kernel.getIncarnation();
@@ -165,7 +168,7 @@ public final class CopyBuffer {
 
   /** Returns whether this device sent the note, and so keeps a token until the outcome is known. */
   public boolean isOwn(Copy copy) {
-    return copy.getSender() == selfIndex;
+    return ownIndexes.contains(copy.getSender());
   }
 
   public TakerLog getTakers() {
@@ -191,11 +194,11 @@ public final class CopyBuffer {
 
   /** Returns this device's notes for {@code destination} in send order, across its fences. */
   public List<Copy> getOwnCopies(int destination) {
-    return sorted.getRange(destination, selfIndex, false);
+    return sorted.getRange(destination, ownIndexes.current(), false);
   }
 
   public List<Copy> getOwnFragments(int destination) {
-    return getFragments(destination, selfIndex);
+    return getFragments(destination, ownIndexes.current());
   }
 
   public List<Copy> getFragments(int destination, int sender) {
@@ -434,8 +437,9 @@ public final class CopyBuffer {
     transaction.writeDeferred(MessageTables.COPY, encodeKey(copy), copy.encodeRow());
   }
 
+  /** Counts the parts of attachments, and no status. */
   public int getOwnFragmentCount() {
-    return ownFragmentCount;
+    return ownFragmentCount - ownStatusCount;
   }
 
   /** Counts notes, not fragments or retained copies, as does {@link #getRelayedCount}. */
@@ -470,6 +474,7 @@ public final class CopyBuffer {
     urgentCount += copy.isUrgent() ? sign : 0;
     if (copy.isFragment() && isOwn(copy)) {
       ownFragmentCount += sign;
+      ownStatusCount += copy.isStatus() ? sign : 0;
     } else if (copy.isFragment()) {
       relayedFragmentCount += sign;
       fragmentQuota.updateUsage(copy, sign);

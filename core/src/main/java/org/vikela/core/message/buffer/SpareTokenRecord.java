@@ -12,7 +12,7 @@ import org.vikela.core.wire.ByteWriter;
 /**
  * Proves, from the commit counter, that an own note has not given away its last spare token since a
  * restored store was written. That token was lost with the newer store, so keeping it duplicates
- * none (journal/one-token-note-blocks-urgent-note.md).
+ * none (journal/bugs/one-token-note-blocks-urgent-note.md).
  */
 final class SpareTokenRecord {
   private static final int BUCKET_BITS = 7;

@@ -1,17 +1,17 @@
 package org.vikela.core.message.exchange;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 
-/** Tells one peer of newer incarnations, at most once for each device. */
+/** Tells one peer of newer incarnations, at most once for each. */
 final class AnnouncementSender {
   private final Session session;
   private final Incarnations incarnations;
-  private final Set<Integer> announcedDevices = new HashSet<>();
+  private final Map<Integer, Long> announcedByDevice = new HashMap<>();
 
   AnnouncementSender(Session session, Incarnations incarnations) {
     this.session = session;
@@ -22,7 +22,8 @@ final class AnnouncementSender {
     Announcement announcement = incarnations.findAnnouncement(deviceIndex);
     if (announcement != null
         && announcement.incarnation() > peerKnownIncarnation
-        && announcedDevices.add(deviceIndex)) {
+        && announcement.incarnation() > announcedByDevice.getOrDefault(deviceIndex, 0L)) {
+      announcedByDevice.put(deviceIndex, announcement.incarnation());
       session.send(
           Channel.MESSAGE,
           announcement

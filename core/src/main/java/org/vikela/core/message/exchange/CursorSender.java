@@ -43,7 +43,8 @@ final class CursorSender {
   /** Records that the peer carries notes from the village of {@code sender} to this device. */
   void onNoteBrought(int sender) {
     Member member = membership.findMember(sender);
-    if (member != null) {
+    // The peer of a persistent session gets each receipt itself, and passes on no report.
+    if (member != null && !session.getPlan().isPersistent()) {
       unreportedVillages.add(member.villageIndex());
     }
   }

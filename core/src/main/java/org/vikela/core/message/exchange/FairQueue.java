@@ -109,6 +109,14 @@ final class FairQueue {
     return lanes.isEmpty();
   }
 
+  /** Forgets what each sender has sent, unless a copy waits. */
+  void resetAllowances() {
+    if (isEmpty()) {
+      senders.clear();
+      flows.clear();
+    }
+  }
+
   long getQueuedBytes() {
     return queuedBytes;
   }

@@ -28,6 +28,10 @@ final class FragmentAllowance {
     streamsOverQuota.add(fragment.getStream());
   }
 
+  void clearQuotas() {
+    streamsOverQuota.clear();
+  }
+
   boolean isOverQuota(Copy fragment) {
     return streamsOverQuota.contains(fragment.getStream());
   }

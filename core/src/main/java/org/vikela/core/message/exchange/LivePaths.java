@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.identity.Member;
@@ -17,6 +19,7 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
+import org.vikela.core.routing.estimate.Routes;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
@@ -31,11 +34,20 @@ import org.vikela.core.wire.ByteWriter;
 final class LivePaths {
   static final int NO_PATH = -1;
 
+  /** The target of the paths to any device that is online. */
+  static final int UPLINK = Routes.UPLINK_INDEX;
+
   private static final int MAX_METRIC_SECONDS = 180;
   private static final long HOP_PENALTY_MICROS = 5 * Micros.SECOND;
 
   /** A path that had no new evidence for this long may be broken. */
   private static final long DOUBT_MICROS = 30 * Micros.SECOND;
+
+  /**
+   * The metric of an uplink whose budget is restricted. It exceeds that of a fresh path to one that
+   * is not, and two restricted devices never prefer each other.
+   */
+  private static final long RESTRICTED_METRIC_MICROS = Micros.MINUTE;
 
   /** The rechecks after a change of the topology; a static network then comes to rest. */
   private static final int MAX_RECHECKS = 3;
@@ -56,6 +68,9 @@ final class LivePaths {
   private final Set<Integer> linkedDevices = new HashSet<>();
 
   private final Neighborhood neighborhood;
+  private final BooleanSupplier isOnline;
+  private final BooleanSupplier isRestricted;
+  private final OnlineNeighbors onlineNeighbors;
 
   /**
    * The next hops of the paths to devices that had none or a doubtful one, since the last drain.
@@ -75,7 +90,12 @@ final class LivePaths {
       Timers timers,
       Neighborhood neighborhood,
       Membership membership,
+      BooleanSupplier isOnline,
+      BooleanSupplier isRestricted,
       IntConsumer sessionRequester) {
+    this.isOnline = isOnline;
+    this.isRestricted = isRestricted;
+    onlineNeighbors = new OnlineNeighbors(clock, neighborhood);
     recheckTimer = timers.createTimer(() -> recheckAlternatives(sessionRequester));
     this.clock = clock;
     this.neighborhood = neighborhood;
@@ -95,6 +115,38 @@ final class LivePaths {
   int findRecipient(int destination) {
     Path path = findLivePath(destination);
     return path == null ? NO_PATH : path.deviceIndex();
+  }
+
+  /** Returns the neighbor that leads to an online device, unless this one has as good an uplink. */
+  int findUplinkHop() {
+    int nextHop = findNextHop(UPLINK);
+    return nextHop == NO_PATH || (isOnline.getAsBoolean() && !isRestricted.getAsBoolean())
+        ? NO_PATH
+        : nextHop;
+  }
+
+  /** Returns the origin of the path over this device's own uplink, which a better one exceeds. */
+  private long getOwnUplinkMicros() {
+    return isOnline.getAsBoolean()
+        ? clock.getMonotonicMicros() - (isRestricted.getAsBoolean() ? RESTRICTED_METRIC_MICROS : 0)
+        : Long.MIN_VALUE;
+  }
+
+  OnlineNeighbors getOnlineNeighbors() {
+    return onlineNeighbors;
+  }
+
+  /** Returns the devices to which a path leads. */
+  List<Integer> listLiveDevices() {
+    return paths.values().stream()
+        .filter(path -> isLive(path) && path.deviceIndex() != UPLINK)
+        .map(Path::deviceIndex)
+        .collect(Collectors.toList());
+  }
+
+  /** Has the neighbors told that this device has come online, as of any other new path. */
+  void onUplinkStarted() {
+    changeSources.add(UPLINK);
   }
 
   private @Nullable Path findLivePath(int destination) {
@@ -138,8 +190,11 @@ final class LivePaths {
   ByteWriter writePaths(ByteWriter writer, int peerIndex) {
     paths.values().removeIf(path -> !isLive(path));
     linkedDevices.removeIf(index -> neighborhood.findNeighbor(index) == null);
+    boolean online = isOnline.getAsBoolean() && findUplinkHop() == NO_PATH;
     List<Path> advertised =
-        paths.values().stream()
+        Stream.concat(
+                online ? Stream.of(new Path(UPLINK, UPLINK, getOwnUplinkMicros())) : Stream.empty(),
+                paths.values().stream().filter(path -> !online || path.deviceIndex() != UPLINK))
             .filter(path -> path.nextHop() != peerIndex && path.deviceIndex() != peerIndex)
             .sorted(Comparator.comparingLong(Path::originMicros).reversed())
             .limit(MAX_ADVERTISED_PATHS)
@@ -147,6 +202,11 @@ final class LivePaths {
     writer.writeVarint(advertised.size());
     advertised.forEach(
         path -> writer.writeVarint(path.deviceIndex()).writeByte((int) getMetricSeconds(path)));
+    if (isOnline.getAsBoolean()) {
+      OnlineNeighbors.writeOwnDevice(writer, membership.getSelf().index());
+    } else {
+      onlineNeighbors.writeDevices(writer);
+    }
     return writer;
   }
 
@@ -158,14 +218,16 @@ final class LivePaths {
     List<Integer> rerouted = new ArrayList<>();
     for (int count = reader.readBounded(MAX_PATHS); count > 0; count--) {
       int deviceIndex = reader.readBounded(Member.MAX_VERSION);
-      long metricMicros = reader.readByte() * Micros.SECOND + HOP_PENALTY_MICROS;
+      long originMicros =
+          clock.getMonotonicMicros() - reader.readByte() * Micros.SECOND - HOP_PENALTY_MICROS;
       boolean wasNextHop = findNextHop(deviceIndex) == peerIndex;
-      if (isUseful.test(deviceIndex)
-          && addPath(new Path(deviceIndex, peerIndex, clock.getMonotonicMicros() - metricMicros))
+      if ((deviceIndex == UPLINK ? originMicros > getOwnUplinkMicros() : isUseful.test(deviceIndex))
+          && addPath(new Path(deviceIndex, peerIndex, originMicros))
           && !wasNextHop) {
         rerouted.add(deviceIndex);
       }
     }
+    onlineNeighbors.readDevices(reader);
     return rerouted;
   }
 

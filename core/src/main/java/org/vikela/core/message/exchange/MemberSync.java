@@ -44,7 +44,7 @@ final class MemberSync {
   private final Map<Feed, SharedItems> openFeeds = new LinkedHashMap<>();
 
   private final Map<Feed, FeedSender> senders = new LinkedHashMap<>();
-  private int requestedRosterVersion;
+  private int requestedEntryCount;
   private long receivedBytes;
 
   MemberSync(Session session, Membership membership, FacilityItems items, NoteIntake intake) {
@@ -144,7 +144,8 @@ final class MemberSync {
     return false;
   }
 
-  void onClosed() {
+  /** Reports the feeds as read to their ends, if the session is complete. */
+  void completeFeeds() {
     if (session.isComplete()) {
       openFeeds.forEach((feed, items) -> items.onFeedCompleted(feed.facility(), peerIndex));
     }
@@ -160,11 +161,12 @@ final class MemberSync {
 
   /** Waits for the peer's roster entries, which may enrol the senders of its notes. */
   private void requestFeeds(Predicate<EnergyUse> hasEnergyFor) {
-    int version = membership.getVersion();
-    if (version == requestedRosterVersion || version < session.getPeerRosterVersion()) {
+    int entryCount = membership.getRoster().getLog().getEntryCount();
+    if (entryCount == requestedEntryCount
+        || membership.getVersion() < session.getPeerRosterVersion()) {
       return;
     }
-    requestedRosterVersion = version;
+    requestedEntryCount = entryCount;
     for (Member facility : membership.listFacilities(peerIndex)) {
       for (SharedItems items : kinds) {
         Feed feed = new Feed(facility.index(), items.getCode());

@@ -61,7 +61,10 @@ enum MessageType {
    * if it is unknown.
    */
   SETTLEMENT(12),
-  /** A list of device and {@link LivePaths} metric, which is one byte of seconds. */
+  /**
+   * A list of device and {@link LivePaths} metric, which is one byte of seconds. In a metered
+   * session, see {@link TransitExchange}.
+   */
   PATHS(13),
   /**
    * The id of the giver's own oldest pending note for the peer, which need not wait for any
@@ -70,8 +73,9 @@ enum MessageType {
   OLDEST_PENDING(14),
   /**
    * A note to forward along a live path with no token: its timeout in milliseconds, an urgency
-   * flag, an {@code Age} and the length-prefixed {@code SealedNote}. A device that has its receipt
-   * answers with {@link #RUMORS}.
+   * flag, an {@code Age} and the length-prefixed {@code SealedNote}. After release 0.5.0, a flag
+   * follows, and with it an {@link OldestPendingClaim}. A device that has its receipt answers with
+   * {@link #RUMORS}.
    */
   TRANSIT(15),
   /**
@@ -101,6 +105,13 @@ enum MessageType {
   PLACEHOLDER(23),
   /** No content. The urgent bodies that the peer leaves the link free for will not come. */
   RELEASE(24),
+  /**
+   * A list of ascending ranges of a {@link CopySnapshot}. A range is the distance of its first key
+   * from the previous range's last, that of its last key from its first, and a 4-byte digest.
+   */
+  RANGES(30),
+  /** For each of the unanswered ranges: 0 if its digest is equal, or else 1 plus its copy count. */
+  RANGE_ANSWER(31),
   /** A record of a later version, which is skipped. */
   UNKNOWN(-1);
 

@@ -40,6 +40,11 @@ final class OfferQueue {
     return queue.isEmpty() && rechecks.isEmpty();
   }
 
+  void resetAllowances() {
+    queue.resetAllowances();
+    inOrderBytes = 0;
+  }
+
   boolean hasOnlyRechecks() {
     return queue.isEmpty();
   }

@@ -39,6 +39,9 @@ final class OfferSender {
 
   private static final int MAX_UNANSWERED_PAGES = 2;
 
+  /** A slow Bluetooth link moves this in little more than a round trip. */
+  private static final int MAX_OPENING_BYTES = 4 << 10;
+
   /** {@code firstClass} is the earliest class of the entries that the peer may lack, if any. */
   private record Page(List<OfferQueue.Entry> entries, @Nullable TrafficClass firstClass) {}
 
@@ -47,15 +50,19 @@ final class OfferSender {
   private final TransferSender transfers;
   private final Predicate<EnergyUse> hasEnergyFor;
   private final boolean wholeIds;
-  private final Consumer<List<Copy>> answerListener;
+  private Consumer<List<Copy>> answerListener;
   private final OfferQueue unoffered;
+  private final CopyReconciler reconciler;
   private final Deque<Page> unansweredPages = new ArrayDeque<>();
 
   /** A copy that changes is offered again once for each priority, which stops forwarding loops. */
-  private final IdIndex<Copy> changedUrgentCopies = new IdIndex<>(Copy::getMessageId);
+  private IdIndex<Copy> changedUrgentCopies = new IdIndex<>(Copy::getMessageId);
 
-  private final IdIndex<Copy> changedRoutineCopies = new IdIndex<>(Copy::getMessageId);
+  private IdIndex<Copy> changedRoutineCopies = new IdIndex<>(Copy::getMessageId);
   private boolean changedSinceLastPage;
+
+  /** The copy whose body has opened the session, until it is offered. */
+  private @Nullable Copy openingCopy;
 
   /** {@code answerListener} gets each page, once the peer's answer has been applied. */
   OfferSender(
@@ -63,16 +70,26 @@ final class OfferSender {
       TokenPolicy policy,
       AnswerCache.PeerView answers,
       TransferSender transfers,
+      CopyReconciler reconciler,
       Predicate<EnergyUse> hasEnergyFor,
       boolean wholeIds,
       Consumer<List<Copy>> answerListener) {
     this.session = session;
     this.policy = policy;
     this.transfers = transfers;
+    this.reconciler = reconciler;
     this.hasEnergyFor = hasEnergyFor;
     this.wholeIds = wholeIds;
     this.answerListener = answerListener;
     unoffered = new OfferQueue(session, policy, answers);
+  }
+
+  CopyReconciler getReconciler() {
+    return reconciler;
+  }
+
+  void addAnswerListener(Consumer<List<Copy>> listener) {
+    answerListener = answerListener.andThen(listener);
   }
 
   /** Queues those of {@code copies}, which are in the buffer's order, that the peer may need. */
@@ -80,7 +97,7 @@ final class OfferSender {
     List<Copy> notes = new ArrayList<>();
     List<Copy> fragments = new ArrayList<>();
     for (Copy copy : copies) {
-      if (shouldOffer(copy)) {
+      if (!copy.equals(openingCopy) && shouldOffer(copy)) {
         (copy.isFragment() ? fragments : notes).add(copy);
       }
     }
@@ -89,21 +106,95 @@ final class OfferSender {
     enqueueCopies(notes);
   }
 
+  /**
+   * As {@link #addCopies}, for the start of a local session. The first small urgent note that the
+   * peer could show needs no offer: its body takes about as long as that round trip would
+   * (journal/first-urgent-note.md).
+   */
+  void addOpeningCopies(List<Copy> copies) {
+    Copy previous = null;
+    for (int index = 0; index < copies.size() && openingCopy == null; index++) {
+      Copy copy = copies.get(index);
+      if (copy.isUrgent()
+          && (previous == null || !previous.getStream().equals(copy.getStream()))
+          && isWorthPushing(copy)) {
+        openingCopy = copy;
+        transfers.enqueueBody(copy, false);
+      }
+      previous = copy;
+    }
+    addCopies(copies);
+  }
+
+  /**
+   * The session may yet fence the peer. An own note for it is then readdressed, but only if its
+   * body has never left.
+   */
+  private boolean isWorthPushing(Copy copy) {
+    return policy.isDirect(copy)
+        && (!policy.isOwn(copy) || copy.mayHaveLeft() || policy.isForPeerFacility(copy))
+        && copy.getSizeBytes() <= MAX_OPENING_BYTES
+        && !copy.isFragment()
+        && !policy.isReplica(copy)
+        && shouldOffer(copy);
+  }
+
+  /**
+   * Offers the copy that has opened the session, once its body is answered. Only the answer to an
+   * offer brings a second receipt, and a refused body gets another try.
+   */
+  void offerOpeningCopyIfDue() {
+    if (openingCopy != null
+        && !transfers.hasUrgentBody()
+        && !transfers.hasUrgentRecordInFlight()
+        && !transfers.isAwaitingResult()) {
+      Copy copy = openingCopy;
+      openingCopy = null;
+      addCopies(List.of(copy));
+    }
+  }
+
   void onCopiesChanged(List<Copy> copies) {
+    enqueueCopies(selectChanged(copies));
+  }
+
+  /** Queues the bodies of those of {@code copies} that the peer may need, with no offer. */
+  void pushCopies(List<Copy> copies) {
+    selectChanged(copies).forEach(copy -> transfers.enqueueBody(copy, false));
+  }
+
+  private List<Copy> selectChanged(List<Copy> copies) {
     List<Copy> selected = new ArrayList<>();
     for (Copy copy : copies) {
       IdIndex<Copy> changedCopies = copy.isUrgent() ? changedUrgentCopies : changedRoutineCopies;
-      if (shouldOffer(copy) && changedCopies.find(copy.getMessageId()) == null) {
+      if (!shouldOffer(copy)) {
+        continue;
+      }
+      if (changedCopies.find(copy.getMessageId()) == null) {
         changedCopies.add(copy);
         selected.add(copy);
+      } else {
+        transfers.reportSkipped(copy);
       }
     }
-    enqueueCopies(selected);
+    return selected;
+  }
+
+  /** Lets each copy be offered again when it next changes. */
+  void forgetChanges() {
+    changedUrgentCopies = new IdIndex<>(Copy::getMessageId);
+    changedRoutineCopies = new IdIndex<>(Copy::getMessageId);
+  }
+
+  /** Starts the senders' allowances again, if no copy waits. */
+  void resetAllowances() {
+    unoffered.resetAllowances();
   }
 
   /** Returns whether an unanswered page has a copy that the peer may lack. */
   boolean isAwaitingAnswer() {
-    return unansweredPages.stream().anyMatch(page -> page.firstClass() != null);
+    return unansweredPages.stream().anyMatch(page -> page.firstClass() != null)
+        || (reconciler.isComparing() && !unoffered.hasOnlyRechecks());
   }
 
   boolean isAwaitingUrgentAnswer() {
@@ -122,7 +213,10 @@ final class OfferSender {
   }
 
   void sendPage() {
-    if (unoffered.isEmpty()
+    if (reconciler.isComparing() && !changedSinceLastPage && !hasUrgentCopy()) {
+      reconciler.sendRanges();
+      return;
+    } else if (unoffered.isEmpty()
         || unansweredPages.size() >= (changedSinceLastPage ? MAX_UNANSWERED_PAGES : 1)
         || (!changedSinceLastPage && transfers.isSaturatedFor(unoffered.getFirstClass()))) {
       return;
@@ -158,6 +252,11 @@ final class OfferSender {
       transfers.onOfferAnswered(page.entries().get(index), replies.get(index));
     }
     transfers.getExpectation().recordPageEnd();
+    // A comparison takes round trips, so it starts only once a page has shown a large overlap.
+    if (!unoffered.isEmpty()
+        && 2 * replies.stream().filter(reply -> reply.tokenCount() > 0).count() > replies.size()) {
+      reconciler.startComparison(this::shouldOffer);
+    }
     answerListener.accept(
         page.entries().stream().map(OfferQueue.Entry::copy).collect(Collectors.toList()));
   }
@@ -177,6 +276,9 @@ final class OfferSender {
       OfferQueue.Entry entry = unoffered.removeNext();
       Copy copy = entry.copy();
       boolean direct = policy.isDirect(copy);
+      if (!direct && reconciler.isRedundantOffer(copy)) {
+        continue;
+      }
       if (copy.getTokenCount() > 0
           && !transfers.isOverQuota(copy)
           && hasEnergyFor.test(entry.trafficClass().getEnergyUse(direct))) {
@@ -189,6 +291,8 @@ final class OfferSender {
             .add(entry);
         remainingBytes -= wholeIds || direct ? Long.BYTES : Integer.BYTES;
         count++;
+      } else {
+        transfers.reportSkipped(copy);
       }
     }
     return groups;

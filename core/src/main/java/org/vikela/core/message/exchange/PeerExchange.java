@@ -4,11 +4,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.cursor.CursorReport;
 import org.vikela.core.message.facility.Feed;
@@ -28,12 +28,32 @@ final class PeerExchange implements Conversation {
   /** Up to this many copies, an id prefix rarely matches the wrong one. */
   private static final int MAX_SMALL_BUFFER_COPIES = 4_096;
 
-  /** What this device sends. It starts with the peer's {@code START}, which follows its advert. */
-  record Senders(OfferSender offers, TransferSender transfers, List<RumorExchange> topics) {}
+  /**
+   * What this device sends. In a local session it starts with the peer's {@code START}, which
+   * follows its advert. A metered one starts at once, and has {@code uplink} for {@code
+   * localTopics}. A narrowband one has {@code narrowband} for those and for the scheduler's
+   * batches.
+   */
+  record Senders(
+      OfferSender offers,
+      TransferSender transfers,
+      List<RumorExchange> localTopics,
+      @Nullable UplinkExchange uplink,
+      @Nullable NarrowbandExchange narrowband) {
+    List<? extends RumorSender> topics() {
+      if (narrowband != null) {
+        return narrowband.getTopics();
+      }
+      return uplink == null ? localTopics : uplink.getTopics();
+    }
+  }
 
   private final MessageProtocol protocol;
   private final Session session;
   private final int peerIndex;
+  private final boolean metered;
+  private final boolean persistent;
+  private final Membership membership;
   private final Relay relay;
   private final PathExchange paths;
   private final TransitExchange transit;
@@ -46,10 +66,15 @@ final class PeerExchange implements Conversation {
   private final Map<EnergyUse, Boolean> energyInStep = new EnumMap<>(EnergyUse.class);
   private @Nullable Senders senders;
   private @Nullable SessionScheduler scheduler;
+  private boolean started;
+
+  /** The end of the reset notices at the last {@link #announceFencedSoleMembers}. */
+  private long announcedNoticeSerial = -1;
 
   PeerExchange(
       MessageProtocol protocol,
       Session session,
+      Membership membership,
       Relay relay,
       PathExchange paths,
       TransitExchange transit,
@@ -57,44 +82,61 @@ final class PeerExchange implements Conversation {
       Settlement settlement) {
     this.protocol = protocol;
     this.session = session;
+    this.membership = membership;
     this.relay = relay;
     this.paths = paths;
     this.transit = transit;
     this.memberSync = memberSync;
     this.settlement = settlement;
     peerIndex = session.getPeer().index();
+    metered = session.getPlan().isMetered();
+    persistent = session.getPlan().isPersistent();
     announcements = new AnnouncementSender(session, relay.incarnations());
     receiver = protocol.createReceiver(session, announcements, this::hasEnergyFor);
     largeBuffer =
         relay.buffer().getOwnCount() + relay.buffer().getRelayedCount() > MAX_SMALL_BUFFER_COPIES;
     long knownIncarnation = relay.incarnations().getIncarnation(session.getPeer());
-    byte[] encodedPaths = paths.writePaths(new ByteWriter()).toByteArray();
+    byte[] encodedPaths =
+        persistent ? new byte[0] : paths.writePaths(new ByteWriter()).toByteArray();
     session.send(
         Channel.MESSAGE,
-        new Start(knownIncarnation, largeBuffer, session.getPlan().directOnly(), encodedPaths, true)
+        new Start(
+                knownIncarnation,
+                largeBuffer,
+                session.getPlan().directOnly(),
+                encodedPaths,
+                true,
+                metered ? protocol.getEpoch() : 0,
+                !persistent)
             .encode());
     settlement.sendQueries(session);
-    handover = protocol.getHandovers().findActiveHandover(peerIndex);
+    handover = persistent ? null : protocol.getHandovers().findActiveHandover(peerIndex);
     if (handover != null) {
       handover.onSessionOpened(session);
+    }
+    if (metered) {
+      startSending(false, true, true).sendOpeningOffers();
     }
   }
 
   @Override
   public void onMessage(ByteReader message) {
-    protocol.recordLink(peerIndex);
+    if (persistent) {
+      announceFencedSoleMembers();
+    } else {
+      protocol.recordLink(peerIndex);
+    }
     switch (MessageType.read(message)) {
       case START -> onStart(Start.read(message));
-      case OFFER -> receiver.onOffer(message, scheduler != null && scheduler.isReserved());
+      case OFFER -> receiver.onOffer(message, isReserved());
       case ANSWER -> requireSenders().offers().onAnswer(message);
+      case RANGES -> requireSenders().offers().getReconciler().onRanges(message);
+      case RANGE_ANSWER -> requireSenders().offers().getReconciler().onAnswer(message);
       case BODIES -> receiver.onBodies(message);
       case TOKENS -> receiver.onTokens(message);
       case PLACEHOLDER -> receiver.onPlaceholder(message);
       case PIN -> receiver.onPin(message);
-      case TRANSIT ->
-          withTopic(
-              relay.receipts().getCode(),
-              receipts -> receiver.onTransit(message, transit, receipts));
+      case TRANSIT -> receiver.onTransit(message, transit, membership, relay);
       case RESULT -> requireSenders().transfers().onResult(message);
       case SETTLEMENT_QUERY -> settlement.onQuery(session, message);
       case SETTLEMENT -> onSettlement(message);
@@ -114,9 +156,14 @@ final class PeerExchange implements Conversation {
               .acceptAnnouncement(
                   Announcement.read(message), message.readBounded(Integer.MAX_VALUE));
       case CURSORS -> relay.cursorCache().acceptReport(CursorReport.read(message));
-      case RUMOR_OFFER -> dispatchToTopic(message, RumorExchange::onOffer);
-      case RUMOR_REQUEST -> dispatchToTopic(message, RumorExchange::onRequest);
-      case RUMORS -> dispatchToTopic(message, RumorExchange::onRumors);
+      case RUMOR_OFFER ->
+          withTopic(
+              message, sender -> RumorRecords.answerOffer(session, sender.getTopic(), message));
+      case RUMOR_REQUEST -> withTopic(message, sender -> sender.onRequest(message));
+      case RUMORS ->
+          withTopic(
+              message,
+              sender -> RumorRecords.acceptRumors(session, membership, sender.getTopic(), message));
       case RELEASE -> receiver.getExpectation().onReleased();
       case UNKNOWN -> {}
     }
@@ -127,8 +174,13 @@ final class PeerExchange implements Conversation {
     if (scheduler == null) {
       return false;
     }
-    paths.sendPathsIfDue();
-    boolean batchSent = scheduler.sendBatch();
+    if (persistent) {
+      announceFencedSoleMembers();
+    } else {
+      paths.sendPathsIfDue();
+    }
+    NarrowbandExchange narrowband = requireSenders().narrowband();
+    boolean batchSent = narrowband == null ? scheduler.sendBatch() : narrowband.sendBatch();
     energyInStep.clear();
     return batchSent;
   }
@@ -140,7 +192,8 @@ final class PeerExchange implements Conversation {
 
   @Override
   public boolean hasUrgentWork() {
-    return scheduler != null && scheduler.hasUrgentWork();
+    return (scheduler != null && scheduler.hasUrgentWork())
+        || (senders != null && senders.uplink() != null && senders.uplink().hasUrgentWork(transit));
   }
 
   @Override
@@ -158,8 +211,15 @@ final class PeerExchange implements Conversation {
   }
 
   @Override
+  public void onIdle() {
+    memberSync.completeFeeds();
+    withUplink(UplinkExchange::onIdle);
+  }
+
+  @Override
   public void onClosed(boolean acknowledged) {
-    protocol.removeExchange(peerIndex, paths.hasUnsentChange());
+    protocol.removeExchange(session, paths.hasUnsentChange());
+    withUplink(UplinkExchange::onClosed);
     if (senders != null && transit.hasUnsentBodies()) {
       protocol.requestPoll(peerIndex, false);
     }
@@ -167,10 +227,10 @@ final class PeerExchange implements Conversation {
       protocol.getHandovers().onSessionClosed(handover, senders != null && session.isComplete());
     }
     receiver.onClosed(settlement);
-    memberSync.onClosed();
+    memberSync.completeFeeds();
     if (senders != null) {
       senders.transfers().onClosed(settlement);
-      senders.topics().forEach(RumorExchange::onClosed);
+      senders.topics().forEach(RumorSender::onClosed);
     }
   }
 
@@ -185,7 +245,7 @@ final class PeerExchange implements Conversation {
             copies.stream()
                 .filter(copy -> copy.getSourceIndex() != peerIndex)
                 .collect(Collectors.toList()));
-    senders.topics().forEach(topic -> topic.pushAlongPaths(rumors));
+    senders.localTopics().forEach(topic -> topic.pushAlongPaths(rumors));
     scheduler.sendOffers();
   }
 
@@ -205,61 +265,100 @@ final class PeerExchange implements Conversation {
   }
 
   private void onStart(Start start) {
-    if (senders != null) {
+    if (started) {
       throw new MalformedDataException("the message channel was started twice");
     }
-    paths.readPaths(new ByteReader(start.paths()));
-    boolean directOnly = session.getPlan().directOnly() || start.directOnly();
-    boolean wholeIds = largeBuffer || start.largeBuffer() || handover != null;
-    senders = protocol.createSenders(session, directOnly, wholeIds, handover, this::hasEnergyFor);
+    started = true;
+    SessionScheduler current = scheduler;
+    if (current == null && persistent) {
+      current = startSending(false, true, false);
+    } else if (current == null) {
+      paths.readPaths(new ByteReader(start.paths()));
+      current =
+          startSending(
+              session.getPlan().directOnly() || start.directOnly(),
+              largeBuffer || start.largeBuffer() || handover != null,
+              start.releasesLink());
+    }
+    if (start.answersRanges()) {
+      requireSenders().offers().getReconciler().enableComparison();
+    }
     announcements.sendAnnouncement(peerIndex, session.getPeerIncarnation());
     protocol.announceOwnIncarnation(announcements, start.knownIncarnation());
-    relay
-        .notices()
-        .listFencedSoleMembers()
-        .forEach(member -> announcements.sendAnnouncement(member, 0));
+    announceFencedSoleMembers();
+    withUplink(uplink -> uplink.onStart(start.epoch()));
+    current.sendOpeningOffers();
+  }
+
+  private SessionScheduler startSending(
+      boolean directOnly, boolean wholeIds, boolean peerReleasesLink) {
+    senders = protocol.createSenders(session, directOnly, wholeIds, handover, this::hasEnergyFor);
     scheduler =
         new SessionScheduler(
-            session,
-            senders,
-            start.releasesLink(),
-            receiver,
-            transit,
-            memberSync,
-            this::hasEnergyFor);
-    scheduler.sendOpeningOffers();
+            session, senders, peerReleasesLink, receiver, transit, memberSync, this::hasEnergyFor);
+    return scheduler;
+  }
+
+  /** The peer must hear of such a fence before it gets a receipt of the lost disk. */
+  private void announceFencedSoleMembers() {
+    long endSerial = relay.notices().getLog().getEndSerial();
+    if (announcedNoticeSerial != endSerial) {
+      announcedNoticeSerial = endSerial;
+      relay
+          .notices()
+          .listFencedSoleMembers()
+          .forEach(member -> announcements.sendAnnouncement(member, 0));
+    }
+  }
+
+  private boolean isReserved() {
+    return scheduler != null && !session.getPlan().isNarrowband() && scheduler.isReserved();
+  }
+
+  void withUplink(Consumer<UplinkExchange> action) {
+    if (senders != null && senders.uplink() != null) {
+      action.accept(senders.uplink());
+    }
   }
 
   private void onSettlement(ByteReader message) {
     OfferSender offers = requireSenders().offers();
-    offers.onCopiesChanged(
+    List<Copy> refunded =
         settlement.onAnswer(peerIndex, message).stream()
             .map(Debit::copy)
-            .collect(Collectors.toList()));
+            .collect(Collectors.toList());
+    offers.onCopiesChanged(refunded);
+    // Another hub may have taken the place of the peer.
+    protocol.getRepeater().onCopiesOffered(refunded, peerIndex);
   }
 
   private void onPaths(ByteReader message) {
-    Senders started = requireSenders();
+    Senders current = requireSenders();
+    if (persistent) {
+      transit.onPathRecord(message);
+      return;
+    }
     List<Integer> rerouted = paths.readPaths(message);
     if (!rerouted.isEmpty()) {
-      rerouted.stream()
-          .flatMap(protocol::streamAddresses)
-          .distinct()
-          .forEach(address -> started.offers().addCopies(relay.buffer().getCopies(address)));
-      started.topics().forEach(RumorExchange::pushRecentAlongPaths);
+      if (rerouted.contains(LivePaths.UPLINK)) {
+        current.offers().addCopies(relay.buffer().listCopies(copy -> true));
+      } else {
+        rerouted.stream()
+            .flatMap(protocol::streamAddresses)
+            .distinct()
+            .forEach(address -> current.offers().addCopies(relay.buffer().getCopies(address)));
+      }
+      current.localTopics().forEach(RumorExchange::pushRecentAlongPaths);
       Objects.requireNonNull(scheduler).sendOffers();
     }
   }
 
   /** Skips a topic of a later version. */
-  private void dispatchToTopic(ByteReader message, BiConsumer<RumorExchange, ByteReader> handler) {
-    withTopic(message.readVarint(), topic -> handler.accept(topic, message));
-  }
-
-  private void withTopic(long code, Consumer<RumorExchange> action) {
-    for (RumorExchange topic : requireSenders().topics()) {
-      if (topic.getTopicCode() == code) {
-        action.accept(topic);
+  private void withTopic(ByteReader message, Consumer<RumorSender> action) {
+    long code = message.readVarint();
+    for (RumorSender sender : requireSenders().topics()) {
+      if (sender.getTopic().getCode() == code) {
+        action.accept(sender);
       }
     }
   }
@@ -273,6 +372,7 @@ final class PeerExchange implements Conversation {
 
   private boolean hasEnergyFor(EnergyUse use) {
 
-    return energyInStep.computeIfAbsent(use, protocol::hasSpareEnergy);
+    return energyInStep.computeIfAbsent(use, protocol::hasSpareEnergy)
+        && session.getPlan().byteBudget().allowsUse(use);
   }
 }

@@ -39,9 +39,11 @@ final class ReceiptSender {
   private final SecondReceipts secondReceipts;
   private final CompletionReceipts completions;
   private final PlaceholderStore placeholders;
+  private final AnnouncementSender announcements;
   private final Set<Long> sentPlaceholderIds = new HashSet<>();
   private final Set<Long> sentIds = new HashSet<>();
   private final Deque<ByteWriter> deferredRecords = new ArrayDeque<>();
+  private long repeatPeriod;
   private boolean deferring;
   private long deferrableBytes;
 
@@ -49,6 +51,7 @@ final class ReceiptSender {
     this.session = session;
     this.membership = membership;
     buffer = relay.buffer();
+    announcements = new AnnouncementSender(session, relay.incarnations());
     placeholders = buffer.getPlaceholders();
     receipts = relay.receipts();
     secondReceipts = relay.secondReceipts();
@@ -56,8 +59,9 @@ final class ReceiptSender {
   }
 
   /**
-   * Sends any revocation of the sender of {@code note}, its placeholders, then its receipt or that
-   * of its predecessor. With either receipt, a member need not wait.
+   * Sends any revocation of the sender of {@code note}, any announcement of its destination, its
+   * placeholders, then its receipt or that of its predecessor. With either receipt, a member need
+   * not wait.
    */
   void sendProof(SealedNote note) {
     StreamId stream = note.header().stream();
@@ -65,6 +69,10 @@ final class ReceiptSender {
       Optional.ofNullable(membership.findMember(stream.sender()))
           .ifPresent(sender -> session.sendRosterUpTo(sender.version()));
     }
+    // An image of the destination from before its fence refuses the note until it sees this proof.
+    announcements.sendAnnouncement(
+        stream.destination(),
+        stream.destination() == session.getPeer().index() ? session.getPeerIncarnation() : 0);
     sendPlaceholders(placeholders.listPlaceholdersFor(note.header()));
     Rumor receipt =
         membership.findFacility(note.header().stream().destination()) == null
@@ -111,6 +119,7 @@ final class ReceiptSender {
    * new in this session. A {@code member} adds the tokens that take them to the sender.
    */
   List<Rumor> sendCompletionReceipts(int idPrefix, boolean member) {
+    forgetEarlierPeriod();
     List<Rumor> rumors = completions.listRumors(idPrefix);
     rumors.removeIf(rumor -> sentIds.contains(rumor.getId()));
     for (Rumor rumor : rumors) {
@@ -126,6 +135,7 @@ final class ReceiptSender {
 
   /** Sends each of {@code candidates} once in a session. */
   void sendPlaceholders(List<Placeholder> candidates) {
+    forgetEarlierPeriod();
     for (Placeholder placeholder : candidates) {
       if (sentPlaceholderIds.add(placeholder.note().getMessageId())) {
         session.send(Channel.MESSAGE, placeholder.write(MessageType.PLACEHOLDER.createMessage()));
@@ -151,6 +161,14 @@ final class ReceiptSender {
     return !deferredRecords.isEmpty();
   }
 
+  private void forgetEarlierPeriod() {
+    if (repeatPeriod != session.getRepeatPeriod()) {
+      repeatPeriod = session.getRepeatPeriod();
+      sentIds.clear();
+      sentPlaceholderIds.clear();
+    }
+  }
+
   private @Nullable Rumor findProof(SealedNote note) {
     Rumor own = receipts.getLog().find(note.getMessageId());
     try {
@@ -163,13 +181,14 @@ final class ReceiptSender {
   }
 
   private void sendRumor(Topic topic, Rumor known, int peerTokenCount) {
+    forgetEarlierPeriod();
     if (sentIds.add(known.getId())) {
       Rumor rumor = known.createRenewed();
       rumor.addTokens(2 * peerTokenCount);
       if (known.hasArrived()) {
         rumor.markArrived();
       }
-      ByteWriter record = RumorExchange.encodeRumors(topic, List.of(rumor));
+      ByteWriter record = RumorRecords.encodeRumors(topic, List.of(rumor));
       boolean deferrable = deferring && !topic.equals(receipts);
       deferrableBytes += deferrable ? record.size() : 0;
       if (deferrable && deferrableBytes > 2L * session.getBatchBytes()) {

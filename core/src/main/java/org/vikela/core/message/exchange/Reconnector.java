@@ -45,6 +45,10 @@ final class Reconnector {
     sessions.reopen(deviceIndex, urgent ? Reopening.URGENT : Reopening.PREFERRED);
   }
 
+  void requestRoutineSession(int deviceIndex) {
+    sessions.reopen(deviceIndex, Reopening.ROUTINE);
+  }
+
   /** A destination that comes into range goes before the other neighbors. */
   void onContactStarted(int deviceIndex, List<Copy> copies) {
     if (!copies.isEmpty()) {
@@ -81,7 +85,9 @@ final class Reconnector {
     for (int deviceIndex : membership.listRecipients(destination)) {
       urgencyByTarget.merge(deviceIndex, urgent, Boolean::logicalOr);
     }
-    urgencyByTarget.merge(paths.findNextHop(destination), urgent, Boolean::logicalOr);
+    int nextHop = paths.findNextHop(destination);
+    urgencyByTarget.merge(
+        nextHop == LivePaths.NO_PATH ? paths.findUplinkHop() : nextHop, urgent, Boolean::logicalOr);
   }
 
   /** Returns false if {@code copy} changed recently and has not become urgent since. */

@@ -7,38 +7,29 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
-import org.vikela.core.message.note.Holder;
-import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.routing.PeerRoute;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
-import org.vikela.core.wire.ByteWriter;
-import org.vikela.core.wire.MalformedDataException;
 
-/** One topic in one session: 4-byte ids are offered, a bitmap requests some, and those are sent. */
-final class RumorExchange {
+/** Offers a local peer the rumors of one topic that it should relay, with half of their tokens. */
+final class RumorExchange implements RumorSender {
   /** A rumor this recent follows a live path to its target with or without tokens. */
   private static final long PUSH_WINDOW_MICROS = 30 * Micros.MINUTE;
-
-  /** Twice what a receipt costs, so that a page delays notes by half a batch at most. */
-  private static final int BATCH_BYTES_PER_RUMOR = 52;
 
   /** A rumor whose offer was answered, and the session's sent count once it was handed over. */
   private record Handover(Rumor rumor, int tokenCount, long sentCount) {}
 
   private final Session session;
-  private final Membership membership;
   private final PeerRoute route;
-  private final IntPredicate isNextHop;
+  private final Predicate<Rumor> isNextHop;
   private final Topic topic;
   private final RumorLog log;
   private final int peerIndex;
@@ -51,15 +42,9 @@ final class RumorExchange {
   /** Which rumors of {@link #unansweredPage} the peer has asked for, until they are sent. */
   private @Nullable BitSet requested;
 
-  /** {@code isNextHop} accepts the devices to which the peer is the next hop of a live path. */
-  RumorExchange(
-      Session session,
-      Membership membership,
-      PeerRoute route,
-      IntPredicate isNextHop,
-      Topic topic) {
+  /** {@code isNextHop} accepts the rumors for whose targets the peer starts a live path. */
+  RumorExchange(Session session, PeerRoute route, Predicate<Rumor> isNextHop, Topic topic) {
     this.session = session;
-    this.membership = membership;
     this.route = route;
     this.isNextHop = isNextHop;
     this.topic = topic;
@@ -68,8 +53,9 @@ final class RumorExchange {
     pushRecentAlongPaths();
   }
 
-  int getTopicCode() {
-    return topic.getCode();
+  @Override
+  public Topic getTopic() {
+    return topic;
   }
 
   void pushRecentAlongPaths() {
@@ -81,7 +67,7 @@ final class RumorExchange {
     for (Rumor rumor : rumors) {
       if (!rumor.hasArrived()
           && !rumor.isKnownBy(peerIndex)
-          && isNextHop.test(rumor.getTarget())
+          && isNextHop.test(rumor)
           && rumor.equals(log.find(rumor.getId()))
           && selected.add(rumor)) {
         pushed.add(rumor);
@@ -89,8 +75,8 @@ final class RumorExchange {
     }
   }
 
-  /** Sends the requested rumors, then the next offers. */
-  void sendPage() {
+  @Override
+  public void sendPage() {
     if (requested != null) {
       sendRequested(requested);
       requested = null;
@@ -98,8 +84,7 @@ final class RumorExchange {
     if (!unansweredPage.isEmpty() || (nextSerial == log.getEndSerial() && pushed.isEmpty())) {
       return;
     }
-    int pageSize =
-        Math.min(OfferSender.MAX_PAGE_SIZE, session.getBatchBytes() / BATCH_BYTES_PER_RUMOR);
+    int pageSize = RumorRecords.computePageSize(session);
     while (!pushed.isEmpty() && unansweredPage.size() < pageSize) {
       unansweredPage.add(pushed.remove());
     }
@@ -115,48 +100,23 @@ final class RumorExchange {
                         || topic.shouldForward(rumor, session.getPeer(), route))
                     && selected.add(rumor));
     if (!unansweredPage.isEmpty()) {
-      ByteWriter offer = createMessage(MessageType.RUMOR_OFFER).writeVarint(unansweredPage.size());
-      for (Rumor rumor : unansweredPage) {
-        offer.writeInt(IdIndex.getPrefix(rumor.getId())).writeByte(rumor.getPeerTokenCount());
-      }
-      session.send(Channel.MESSAGE, offer);
+      session.send(
+          Channel.MESSAGE,
+          RumorRecords.encodeOffer(topic, unansweredPage, Rumor::getPeerTokenCount));
     }
   }
 
-  void onOffer(ByteReader message) {
-    BitSet missing = new BitSet();
-    int count = message.readBounded(OfferSender.MAX_PAGE_SIZE);
-    for (int index = 0; index < count; index++) {
-      Rumor known = log.findByPrefix(message.readInt());
-      int tokenCount = message.readBounded(Rumor.MAX_TOKENS);
-      if (known == null || topic.mayHaveSuccessor(known)) {
-        missing.set(index);
-      } else {
-        known.markKnownBy(peerIndex);
-        log.addTokens(known, tokenCount);
-      }
-    }
-    session.send(
-        Channel.MESSAGE,
-        createMessage(MessageType.RUMOR_REQUEST).writeBytes(missing.toByteArray()));
-  }
-
-  void onRequest(ByteReader message) {
-    BitSet missing = BitSet.valueOf(message.readBytes());
-    if (missing.length() > unansweredPage.size()) {
-      throw new MalformedDataException(
-          "rumor "
-              + missing.length()
-              + " was requested, but "
-              + unansweredPage.size()
-              + " were offered");
-    }
-    requested = missing;
+  @Override
+  public void onRequest(ByteReader message) {
+    requested = RumorRecords.readRequest(message, unansweredPage.size());
   }
 
   private void sendRequested(BitSet missing) {
     if (!missing.isEmpty()) {
-      sendRumors(missing.stream().mapToObj(unansweredPage::get).collect(Collectors.toList()));
+      session.send(
+          Channel.MESSAGE,
+          RumorRecords.encodeRumors(
+              topic, missing.stream().mapToObj(unansweredPage::get).collect(Collectors.toList())));
     }
     for (int index = 0; index < unansweredPage.size(); index++) {
       Rumor rumor = unansweredPage.get(index);
@@ -168,43 +128,9 @@ final class RumorExchange {
     unansweredPage.clear();
   }
 
-  void sendRumors(List<Rumor> rumors) {
-    session.send(Channel.MESSAGE, encodeRumors(topic, rumors));
-  }
-
-  static ByteWriter encodeRumors(Topic topic, List<Rumor> rumors) {
-    ByteWriter message =
-        MessageType.RUMORS.createMessage().writeVarint(topic.getCode()).writeVarint(rumors.size());
-    for (Rumor rumor : rumors) {
-      rumor.writeForPeer(message);
-      topic.writeAge(rumor, message);
-    }
-    return Holder.writeTrailer(message, rumors, Rumor::getHolder);
-  }
-
-  void onRumors(ByteReader message) {
-    List<Rumor> rumors = new ArrayList<>();
-    int[] agesSeconds = new int[message.readBounded(OfferSender.MAX_PAGE_SIZE)];
-    for (int index = 0; index < agesSeconds.length; index++) {
-      rumors.add(Rumor.read(message));
-      agesSeconds[index] = topic.readAgeSeconds(message);
-    }
-    Holder.readTrailer(message, rumors, Rumor::setHolder);
-    for (int index = 0; index < agesSeconds.length; index++) {
-      Rumor rumor = rumors.get(index);
-      rumor.markKnownBy(peerIndex);
-      if (membership.findMember(rumor.getTarget()) != null) {
-        long endSerial = log.getEndSerial();
-        topic.accept(rumor, agesSeconds[index]);
-        if (log.getEndSerial() > endSerial) {
-          session.recordProgress();
-        }
-      }
-    }
-  }
-
   /** Records what the peer now has. Tokens in doubt are taken back, as they only bound traffic. */
-  void onClosed() {
+  @Override
+  public void onClosed() {
     for (Handover handover : handovers) {
       Rumor rumor = handover.rumor();
       if (handover.sentCount() <= session.getAcknowledgedCount()) {
@@ -213,9 +139,5 @@ final class RumorExchange {
         log.addTokens(rumor, handover.tokenCount());
       }
     }
-  }
-
-  private ByteWriter createMessage(MessageType type) {
-    return type.createMessage().writeVarint(topic.getCode());
   }
 }

@@ -21,7 +21,7 @@ final class SessionScheduler {
   private final Session session;
   private final OfferSender offers;
   private final TransferSender transfers;
-  private final List<RumorExchange> topics;
+  private final List<? extends RumorSender> topics;
   private final boolean peerReleasesLink;
   private final TransferReceiver receiver;
   private final TransitExchange transit;
@@ -56,21 +56,28 @@ final class SessionScheduler {
     this.hasEnergyFor = hasEnergyFor;
   }
 
-  /** The first offers of rumors share the notes' round trip, as they are small. */
+  /**
+   * An urgent note that needs no offer goes first. The first offers of rumors share the notes'
+   * round trip, as they are small.
+   */
   void sendOpeningOffers() {
+    if (transfers.hasUrgentBody() && !session.getPlan().isPersistent()) {
+      transfers.sendBatch(TrafficClass.URGENT);
+    }
     offers.sendPage();
-    topics.forEach(RumorExchange::sendPage);
+    topics.forEach(RumorSender::sendPage);
   }
 
   void sendOffers() {
     offers.sendPage();
     if (!isReserved()) {
-      topics.forEach(RumorExchange::sendPage);
+      topics.forEach(RumorSender::sendPage);
     }
   }
 
   /** Sends the next batch of notes with what may accompany it. Returns whether it sent a body. */
   boolean sendBatch() {
+    offers.offerOpeningCopyIfDue();
     boolean batchSent = sendUrgentBatch();
     reserved = isReserved();
     if (!reserved) {
@@ -116,7 +123,7 @@ final class SessionScheduler {
     receiver.sendOwnReports();
     batchSent |= receiver.sendDeferredReceipts();
     offers.sendPage();
-    topics.forEach(RumorExchange::sendPage);
+    topics.forEach(RumorSender::sendPage);
     batchSent |= memberSync.sendBatch(batchSent || isAwaitingReply(), hasEnergyFor);
     return batchSent || (!isAwaitingReply() && transit.sendBatch(false, hasEnergyFor));
   }

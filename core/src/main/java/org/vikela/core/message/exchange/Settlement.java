@@ -23,6 +23,10 @@ import org.vikela.core.wire.ByteWriter;
  */
 final class Settlement {
   private static final int MAX_REMEMBERED_SESSIONS = 256;
+
+  /** A phone may return hours after a cut, when its hub has closed thousands of other sessions. */
+  private static final int MAX_REMEMBERED_METERED_SESSIONS = 1 << 17;
+
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   /** The debits of each unanswered record, the first of which has {@code firstNumber}. */
@@ -35,6 +39,7 @@ final class Settlement {
 
   private final NoteIntake intake;
   private final Map<Long, Long> readCountsBySession = new LinkedHashMap<>();
+  private final Map<Long, Long> readCountsByMeteredSession = new LinkedHashMap<>();
   private final Deque<UnsettledSession> unsettled = new ArrayDeque<>();
   private long retainedBytes;
 
@@ -43,8 +48,17 @@ final class Settlement {
   }
 
   /** Records that a session, which can accept nothing more, brought {@code recordCount} records. */
-  void recordReadCount(long sessionId, long recordCount) {
-    RecencyMaps.putNewest(readCountsBySession, sessionId, recordCount, MAX_REMEMBERED_SESSIONS);
+  void recordReadCount(Session session, long recordCount) {
+    if (session.getPlan().isMetered()) {
+      RecencyMaps.putNewest(
+          readCountsByMeteredSession,
+          session.getId(),
+          recordCount,
+          MAX_REMEMBERED_METERED_SESSIONS);
+    } else {
+      RecencyMaps.putNewest(
+          readCountsBySession, session.getId(), recordCount, MAX_REMEMBERED_SESSIONS);
+    }
   }
 
   void addUnsettled(UnsettledSession closed) {
@@ -71,7 +85,9 @@ final class Settlement {
     ByteWriter answer = MessageType.SETTLEMENT.createMessage().writeLong(sessionId);
     session.send(
         Channel.MESSAGE,
-        answer.writeVarint(readCountsBySession.getOrDefault(sessionId, Long.MAX_VALUE)));
+        answer.writeVarint(
+            readCountsBySession.getOrDefault(
+                sessionId, readCountsByMeteredSession.getOrDefault(sessionId, Long.MAX_VALUE))));
   }
 
   /** Refunds what the peer did not read, and returns those debits. */

@@ -5,21 +5,28 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.routing.PeerRoute;
+import org.vikela.core.session.Session;
 
 /**
  * Decides what one peer gets. The router's answer is corrected in three ways: a sender keeps one
  * token and its manual token, which carriers replace once it is spent; the taker of a {@link
  * Handover} gets one token and keeps it; and one token follows a {@link LivePaths live path} to the
- * destination and never leaves it.
+ * destination and never leaves it. Without such a path, one token follows the {@link UplinkPaths
+ * path to a hub}, and one of an urgent note the {@link GatewayPaths path to a gateway}.
  */
 final class TokenPolicy {
+  private final Session session;
   private final int peerIndex;
   private final PeerRoute route;
   private final boolean directOnly;
   private final LivePaths paths;
+  private final UplinkPaths uplinkPaths;
+  private final GatewayPaths gatewayPaths;
+  private final DownlinkQuota downlinks;
   private final Membership membership;
   private final CopyBuffer buffer;
   private final Receipts receipts;
@@ -28,18 +35,25 @@ final class TokenPolicy {
   private final @Nullable Handover handover;
 
   TokenPolicy(
-      int peerIndex,
+      Session session,
       PeerRoute route,
       boolean directOnly,
       LivePaths paths,
+      UplinkPaths uplinkPaths,
+      GatewayPaths gatewayPaths,
+      DownlinkQuota downlinks,
       Membership membership,
       Relay relay,
       Kernel kernel,
       @Nullable Handover handover) {
-    this.peerIndex = peerIndex;
+    this.session = session;
+    peerIndex = session.getPeer().index();
     this.route = route;
     this.directOnly = directOnly;
     this.paths = paths;
+    this.uplinkPaths = uplinkPaths;
+    this.gatewayPaths = gatewayPaths;
+    this.downlinks = downlinks;
     this.membership = membership;
     buffer = relay.buffer();
     receipts = relay.receipts();
@@ -51,6 +65,10 @@ final class TokenPolicy {
   /** Returns whether the peer is the chosen taker of {@code copy}, and has not confirmed it. */
   boolean isHandedOver(Copy copy) {
     return handover != null && handover.isPending(copy);
+  }
+
+  boolean isOwn(Copy copy) {
+    return buffer.isOwn(copy);
   }
 
   boolean isDirect(Copy copy) {
@@ -75,12 +93,24 @@ final class TokenPolicy {
   boolean shouldRelay(Copy copy) {
     if (buffer.isOwn(copy) && rerouting.isSuspended(copy)) {
       // A peer that has the second receipt offers it to the sender unasked.
-      return isNextHop(copy.getDestination());
+      return isOnPath(copy);
     }
-    return (countRoutableTokens(copy) > 0 && route.shouldOffer(copy))
+    return (countRoutableTokens(copy) > 0
+            && !downlinks.isExhausted(session, copy)
+            && route.shouldOffer(copy))
         || isHandedOver(copy)
         || canRefillSender(copy)
-        || isNextHop(copy.getDestination());
+        || isOnPath(copy);
+  }
+
+  /** Returns whether the peer, a carrier, gets the body of {@code copy} now, and counts that. */
+  boolean reserveBody(Copy copy) {
+    return downlinks.reserveBody(session, copy);
+  }
+
+  /** Records that the peer gets its first token of {@code copy}. */
+  void recordCarrier(Copy copy) {
+    downlinks.recordCarrier(session, copy);
   }
 
   /** Returns whether the peer may carry {@code copy} although it knows the first receipt. */
@@ -88,11 +118,17 @@ final class TokenPolicy {
     return isLive(copy)
         && !isDirect(copy)
         && receipts.isDelivered(copy)
-        && (!rerouting.isSuspended(copy) || isNextHop(copy.getDestination()));
+        && (!rerouting.isSuspended(copy) || isOnPath(copy));
   }
 
-  boolean isNextHop(int deviceIndex) {
-    return paths.findNextHop(deviceIndex) == peerIndex;
+  /**
+   * Returns whether the peer starts a live path to the target of {@code rumor} or, with none, to a
+   * hub or gateway.
+   */
+  boolean isNextHop(Rumor rumor) {
+    int nextHop = paths.findNextHop(rumor.getTarget());
+    return (nextHop == LivePaths.NO_PATH ? paths.findUplinkHop() : nextHop) == peerIndex
+        || (rumor.isUrgent() && gatewayPaths.leadsToGateway(session, rumor.getTarget()));
   }
 
   /**
@@ -105,7 +141,7 @@ final class TokenPolicy {
       return Math.min(1, spareCount);
     }
     boolean suspended = rerouting.isSuspended(copy);
-    if (suspended && !isNextHop(copy.getDestination())) {
+    if ((suspended && !isOnPath(copy)) || downlinks.isKeptFromHub(session, copy)) {
       return 0;
     }
     int routableCount = suspended ? 0 : countRoutableTokens(copy);
@@ -119,12 +155,23 @@ final class TokenPolicy {
       tokenCount = Math.max(1, tokenCount);
     }
     int nextHop = paths.findNextHop(copy.getDestination());
-    if (nextHop == peerIndex) {
+    if (isOnPath(copy)) {
       int peerSpareCount = peerTokenCount - (copy.getSender() == peerIndex ? 1 : 0);
-      return Math.max(tokenCount, peerSpareCount > 0 ? 0 : 1);
+      tokenCount = Math.max(tokenCount, peerSpareCount > 0 ? 0 : 1);
     }
-    return Math.max(
-        0, nextHop == LivePaths.NO_PATH ? tokenCount : Math.min(tokenCount, spareCount - 1));
+    return (nextHop == LivePaths.NO_PATH && !gatewayPaths.keepsToken(session, copy))
+            || nextHop == peerIndex
+        ? tokenCount
+        : Math.max(0, Math.min(tokenCount, spareCount - 1));
+  }
+
+  private boolean isOnPath(Copy copy) {
+    if (session.getPlan().isNarrowband()) {
+      return gatewayPaths.isOnPath(session, copy);
+    }
+    return paths.findNextHop(copy.getDestination()) == peerIndex
+        || uplinkPaths.isOnPath(session, copy)
+        || gatewayPaths.isOnPath(session, copy);
   }
 
   private boolean canRefillSender(Copy copy) {
@@ -135,7 +182,7 @@ final class TokenPolicy {
   }
 
   private int countRoutableTokens(Copy copy) {
-    if (directOnly) {
+    if (directOnly && !(copy.isUrgent() && paths.getOnlineNeighbors().isOnline(peerIndex))) {
       return 0;
     }
     return buffer.isOwn(copy)

@@ -71,6 +71,7 @@ final class TokenSender {
     grants.forEach(
         grant -> debits.add(debitTokens(grant, message.writeLong(grant.copy().getMessageId()))));
     unanswered.add(debits);
+    session.proveCommit();
     session.send(Channel.MESSAGE, message);
 
     return debits;
@@ -101,6 +102,9 @@ final class TokenSender {
     }
     SealedNote note = null;
     if (tokenCount > 0) {
+      if (grant.peerTokenCount() == 0) {
+        policy.recordCarrier(copy);
+      }
       note = tokenCount == copy.getTokenCount() ? buffer.readNote(copy) : null;
       buffer.setTokenCount(
           copy,

@@ -36,7 +36,7 @@ enum TrafficClass {
 
   /** Returns the class of {@code copy} within its sender's allowance. */
   static TrafficClass ofCopy(Copy copy, boolean replica) {
-    if (copy.isFragment()) {
+    if (copy.isAttachment()) {
       return replica ? ATTACHMENT_REPLICA : ATTACHMENT;
     } else if (copy.isUrgent()) {
       return replica ? URGENT_REPLICA : URGENT;
@@ -69,10 +69,9 @@ enum TrafficClass {
     };
   }
 
-  /** A {@code direct} note's delivery ends its cost to the network, so it may use the reserve. */
   EnergyUse getEnergyUse(boolean direct) {
     if (code == ROUTINE.code) {
-      return direct ? EnergyUse.URGENT_NOTES : EnergyUse.ROUTINE_NOTES;
+      return direct ? EnergyUse.DELIVERIES : EnergyUse.ROUTINE_NOTES;
     }
     return this == URGENT ? EnergyUse.URGENT_NOTES : EnergyUse.REQUESTED_FILES;
   }

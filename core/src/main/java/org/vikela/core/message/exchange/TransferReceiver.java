@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -13,9 +14,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
@@ -23,6 +26,7 @@ import org.vikela.core.message.note.Placeholder;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.NoteIntake;
+import org.vikela.core.message.relay.Relay;
 import org.vikela.core.message.relay.Reply;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
@@ -51,10 +55,12 @@ final class TransferReceiver {
   private final IntConsumer arrivalListener;
   private final LongConsumer sealedIdListener;
   private final FreeSpaceMonitor freeSpace;
+  private final UploadClaims claims;
   private final NoteDeltaCodec codec = new NoteDeltaCodec();
   private final Deque<StagedBody> staged = new ArrayDeque<>();
   private final Set<Integer> pinnedDestinations = new HashSet<>();
   private final UrgentExpectation expectation = new UrgentExpectation();
+  private SourceQuotas.@Nullable Quota quota;
   private int stagedBytes;
   private long tokenRecordCount;
   private boolean mayGetTokens;
@@ -77,7 +83,8 @@ final class TransferReceiver {
       Predicate<EnergyUse> hasEnergyFor,
       IntConsumer arrivalListener,
       LongConsumer sealedIdListener,
-      FreeSpaceMonitor freeSpace) {
+      FreeSpaceMonitor freeSpace,
+      UploadClaims claims) {
     this.session = session;
     this.announcements = announcements;
     this.intake = intake;
@@ -89,6 +96,7 @@ final class TransferReceiver {
     this.arrivalListener = arrivalListener;
     this.sealedIdListener = sealedIdListener;
     this.freeSpace = freeSpace;
+    this.claims = claims;
     peerIndex = session.getPeer().index();
   }
 
@@ -118,6 +126,11 @@ final class TransferReceiver {
           long messageId = message.readLong();
           reply =
               declineIfCovered(intake.answerRelayOffer(messageId), IdIndex.getPrefix(messageId));
+          if (session.getPlan().isMetered()
+              && reply.equals(Reply.ACCEPTED)
+              && !claims.claimNote(messageId, peerIndex, trafficClass == TrafficClass.URGENT)) {
+            reply = Reply.REFUSED;
+          }
         } else {
           prefix = IdPrefix.read(message, prefix);
           reply = answerPrefix(prefix);
@@ -136,19 +149,32 @@ final class TransferReceiver {
   }
 
   void onBodies(ByteReader message) {
-    List<Reply> replies = new ArrayList<>();
+    List<Optional<StagedBody>> bodies = new ArrayList<>();
+    List<SealedNote> notes = new ArrayList<>();
     for (int count = message.readBounded(OfferSender.MAX_PAGE_SIZE); count > 0; count--) {
       Age age = intake.addStepDelay(Age.read(message));
-      NoteDeltaCodec.Entry entry = codec.readNote(message, keys);
-      replies.add(
-          entry == null
-              ? Reply.INCOMPLETE
-              : receiveBody(
-                  new StagedBody(entry.note(), age, ages.clock().getAgeMicros(), entry.urgent())));
-      expectation.recordBody(
-          entry != null && entry.urgent(), entry == null ? 0 : entry.note().bytes().length);
+      Optional<NoteDeltaCodec.Entry> entry = Optional.ofNullable(codec.readNote(message, keys));
+      entry.ifPresent(found -> notes.add(found.note()));
+      long stampMicros = session.getMessageStampMicros();
+      bodies.add(
+          entry.map(found -> new StagedBody(found.note(), age, stampMicros, found.urgent())));
     }
+    List<Reply> replies = new ArrayList<>();
+    intake.runWithOpenedNotes(
+        notes,
+        () -> {
+          for (Optional<StagedBody> body : bodies) {
+            replies.add(body.map(this::receiveBody).orElse(Reply.INCOMPLETE));
+            expectation.recordBody(
+                body.map(StagedBody::urgent).orElse(false),
+                body.map(found -> found.note().bytes().length).orElse(0));
+          }
+        });
     sendResult(replies);
+  }
+
+  void setQuota(SourceQuotas.Quota peerQuota) {
+    quota = peerQuota;
   }
 
   UrgentExpectation getExpectation() {
@@ -169,10 +195,14 @@ final class TransferReceiver {
    * Delivers or forwards a body in transit. Its receipts are returned as new rumors, because the
    * body proves that the sender lacks one, even if it once arrived there.
    */
-  void onTransit(ByteReader message, TransitExchange transit, RumorExchange receipts) {
+  void onTransit(ByteReader message, TransitExchange transit, Membership membership, Relay relay) {
+    Topic receipts = relay.receipts();
     TransitBuffer.Body body = transit.readBody(message, intake);
     SealedNote note = body.getNote();
     StreamId stream = note.header().stream();
+    if (body.claim() != null && intake.isForThisDevice(stream)) {
+      body.claim().applyIfValid(note, membership, relay.inbox());
+    }
     Reply reply = receiveWithoutToken(body.staged());
     Rumor receipt = intake.findReceipt(note.getMessageId());
     if (receipt != null && receipt.getHash().equals(note.hash())) {
@@ -180,7 +210,7 @@ final class TransferReceiver {
           new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent())
               .setHolder(receipt.getHolder());
       renewed.addTokens(receipt.getPeerTokenCount());
-      receipts.sendRumors(List.of(renewed));
+      session.send(Channel.MESSAGE, RumorRecords.encodeRumors(receipts, List.of(renewed)));
       intake.listSecondReceipts(note, receipt).forEach(receiptSender::sendSecondReceiptAsNew);
     }
     if (reply.secret().length == 0
@@ -219,8 +249,11 @@ final class TransferReceiver {
   }
 
   void onClosed(Settlement settlement) {
+    if (quota != null) {
+      quota.onSessionClosed();
+    }
     if (mayGetTokens) {
-      settlement.recordReadCount(session.getId(), tokenRecordCount);
+      settlement.recordReadCount(session, tokenRecordCount);
     }
   }
 
@@ -273,7 +306,7 @@ final class TransferReceiver {
         intake.receiveNote(
             body.note(), body.age(), body.stampMicros(), body.urgent(), 0, peerIndex);
     StreamId stream = body.note().header().stream();
-    if (body.note().header().isFragment()) {
+    if (body.note().header().isAttachment()) {
       receiptSender.sendCompletionReceipts(
           IdIndex.getPrefix(body.note().getMessageId()), intake.isForThisDevice(stream));
     }
@@ -283,6 +316,7 @@ final class TransferReceiver {
     if (reply.kind() == Reply.Kind.REFUSED) {
       announcements.sendAnnouncement(stream.destination(), stream.destinationIncarnation());
     } else if (intake.isForThisDevice(stream)) {
+      session.proveCommit();
       arrivalListener.accept(stream.sender());
       cursors.onNoteBrought(stream.sender());
       sealedIdListener.accept(body.note().getMessageId());
@@ -291,11 +325,13 @@ final class TransferReceiver {
   }
 
   private Reply receiveBody(StagedBody body) {
-    if (body.note().header().isFragment()) {
+    if (body.note().header().isAttachment()) {
       session.markAttachmentsStarted();
     }
+    // A repeated body that counted as progress would end the backoff after a cut.
+    boolean repeated = intake.hasReceived(body.note());
     Reply reply = receiveWithoutToken(body);
-    if (reply.secret().length > 0) {
+    if (reply.secret().length > 0 && !repeated) {
       session.recordProgress();
     }
     if (reply.kind() != Reply.Kind.REFUSED
@@ -306,6 +342,10 @@ final class TransferReceiver {
       return reply;
     } else if (stagedBytes >= MAX_STAGED_BYTES || staged.size() >= MAX_STAGED_COUNT) {
       return Reply.REFUSED;
+    } else if (quota != null
+        && reply.isAcceptance()
+        && !quota.canAdmit(body.urgent(), stagedBytes)) {
+      return Reply.OVER_QUOTA;
     }
     staged.add(body);
     stagedBytes += body.note().bytes().length;
@@ -332,6 +372,9 @@ final class TransferReceiver {
                   peerIndex);
       if (!reply.isRefusal()) {
         session.recordProgress();
+      }
+      if (quota != null && body != null && reply.isAcceptance()) {
+        quota.chargeCopy(messageId, body.note().bytes().length);
       }
     }
     if (!pinnedDestinations.isEmpty()) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,8 @@ final class TransferSender {
   private final Deque<SentRecord> unanswered = new ArrayDeque<>();
   private final List<Copy> heldBackCopies = new ArrayList<>();
   private final UrgentExpectation expectation = new UrgentExpectation();
+  private Consumer<Copy> skipListener = copy -> {};
+  private @Nullable Consumer<Copy> bodyGate;
   private int unansweredBytes;
   private boolean relayedInLastBatch;
   private boolean urgentInLastBatch;
@@ -108,6 +111,30 @@ final class TransferSender {
     retry =
         new BlockedNoteRetry(kernel.getTimers(), buffer, relay.outbox().getFacilities(), session);
     fragments = new FragmentAllowance(session.getPlan());
+  }
+
+  /** {@code listener} gets each copy that does not cross for a reason that may pass. */
+  void setSkipListener(Consumer<Copy> listener) {
+    skipListener = listener;
+  }
+
+  /**
+   * Passes each body that the peer needs to {@code gate}, which calls {@link #enqueueChosenBody}
+   * later.
+   */
+  void setBodyGate(Consumer<Copy> gate) {
+    bodyGate = gate;
+  }
+
+  void reportSkipped(Copy copy) {
+    skipListener.accept(copy);
+  }
+
+  /** Starts the senders' allowances again, and forgets which streams were over the peer's quota. */
+  void resetAllowances() {
+    queue.resetAllowances();
+    streamsOverQuota.clear();
+    fragments.clearQuotas();
   }
 
   /** Returns the size of the accepted notes that have not been sent. */
@@ -161,6 +188,10 @@ final class TransferSender {
     return unansweredBytes > 0 && (relayedInLastBatch || tokens.hasGrants());
   }
 
+  boolean hasUnansweredBodies() {
+    return unansweredBytes > 0;
+  }
+
   boolean isRetryPending() {
     return retry.isPending();
   }
@@ -176,6 +207,9 @@ final class TransferSender {
     if (reply.kind() == Reply.Kind.NOT_NEEDED || reply.tokenCount() > 0) {
       // The peer may have got the body before a placeholder was sealed.
       receipts.sendPlaceholders(buffer.getPlaceholders().listPlaceholdersFor(copy));
+    }
+    if (reply.isRefusal()) {
+      reportSkipped(copy);
     }
     if (!reply.isAcceptance()) {
       if (!intake.applyReply(copy, reply, peerIndex)
@@ -259,6 +293,9 @@ final class TransferSender {
               : debits.get(index).tokenCount() > 0 && !replies[index].isRefusal());
       urgentNoteRefused |=
           sent.copies().get(index).isUrgent() && replies[index].kind() == Reply.Kind.REFUSED;
+      if (replies[index].kind() == Reply.Kind.REFUSED) {
+        session.recordNoteRefusal();
+      }
       applyFinalReply(sent.copies().get(index), replies[index]);
     }
   }
@@ -300,6 +337,9 @@ final class TransferSender {
 
   private void applyFinalReply(Copy copy, Reply reply) {
     recordIfHeldBack(copy, reply);
+    if (reply.isRefusal()) {
+      reportSkipped(copy);
+    }
     switch (reply.kind()) {
       case INCOMPLETE -> {
         codec.forgetKeys();
@@ -316,12 +356,19 @@ final class TransferSender {
     }
   }
 
-  private void enqueueBody(Copy copy, boolean replica) {
+  void enqueueBody(Copy copy, boolean replica) {
     answers.setHeld(copy, false);
-    if (!copy.isFragment() || fragments.chargeBody(copy)) {
+    if (bodyGate != null) {
+      bodyGate.accept(copy);
+    } else if (!copy.isAttachment() || fragments.chargeBody(copy)) {
       queuedCopies.add(copy);
       queue.addCopy(copy, replica);
     }
+  }
+
+  void enqueueChosenBody(Copy copy) {
+    queuedCopies.add(copy);
+    queue.addCopy(copy, false);
   }
 
   private int getBatchBytes() {
@@ -361,10 +408,12 @@ final class TransferSender {
       Copy copy = queue.removeNext();
       boolean direct = policy.isDirect(copy);
       if (queuedCopies.remove(copy)
-          && (direct ? policy.isLive(copy) : policy.chooseTokenCount(copy, 0) > 0)
-          && !isOverQuota(copy)
-          && hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
-        return copy;
+          && (direct ? policy.isLive(copy) : policy.chooseTokenCount(copy, 0) > 0)) {
+        if (isOverQuota(copy) || !hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
+          reportSkipped(copy);
+        } else if (direct || policy.reserveBody(copy)) {
+          return copy;
+        }
       }
       copiesWithKnownKey.remove(copy);
     }
@@ -409,7 +458,7 @@ final class TransferSender {
           copiesWithKnownKey.remove(copy));
       payloadBytes += note.getPayloadBytes();
       expectation.recordBody(copy.isUrgent(), copy.getSizeBytes());
-      if (copy.isFragment()) {
+      if (copy.isAttachment()) {
         session.markAttachmentsStarted();
       }
     }
@@ -417,6 +466,9 @@ final class TransferSender {
     unansweredBytes += bodyBytes;
     // A frame arrives whole, so tokens and replies must not share one with bodies.
     session.endFrame();
+    if (copies.stream().anyMatch(copy -> buffer.isOwn(copy) && policy.isDirect(copy))) {
+      session.proveCommit();
+    }
     session.send(Channel.MESSAGE, message, payloadBytes, 0);
     session.endFrame();
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
@@ -32,7 +33,12 @@ final class TransitBuffer {
    * @param sourceIndex the device that supplied the body
    * @param deadlineMicros the monotonic time at which the body is dropped
    */
-  record Body(StagedBody staged, int sourceIndex, long deadlineMicros) {
+  record Body(
+      StagedBody staged, int sourceIndex, long deadlineMicros, @Nullable OldestPendingClaim claim) {
+    Body(StagedBody staged, int sourceIndex, long deadlineMicros) {
+      this(staged, sourceIndex, deadlineMicros, null);
+    }
+
     SealedNote getNote() {
       return staged.note();
     }

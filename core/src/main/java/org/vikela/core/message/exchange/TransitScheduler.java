@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
@@ -22,6 +23,8 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.SendOrder;
+import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.relay.Receipts;
 import org.vikela.core.message.relay.Relay;
 
@@ -44,6 +47,12 @@ final class TransitScheduler {
 
   private static final double BACKOFF_FACTOR = 1.25;
 
+  /** A path to a hub may end there, so its attempts back off faster. */
+  private static final double UPLINK_BACKOFF_FACTOR = 2;
+
+  /** A phone closes an idle metered session before {@link #MIN_INTERVAL_MICROS} have passed. */
+  private static final long UPLINK_DELAY_MICROS = 5 * Micros.SECOND;
+
   /** Each of an attempt's two parts ends with the note that reaches this size. */
   private static final int PART_BYTES = 128 << 10;
 
@@ -51,11 +60,13 @@ final class TransitScheduler {
   private final Timers timers;
   private final Membership membership;
   private final CopyBuffer copies;
+  private final FacilityOutbox facilities;
   private final Receipts receipts;
   private final Incarnations incarnations;
   private final ReroutingPolicy rerouting;
   private final TransitBuffer transit;
   private final LivePaths paths;
+  private final UplinkPaths uplinkPaths;
   private final BiConsumer<Integer, Boolean> pollRequester;
   private final Map<Integer, Schedule> schedulesByDestination = new HashMap<>();
 
@@ -69,16 +80,19 @@ final class TransitScheduler {
       Relay relay,
       TransitBuffer transit,
       LivePaths paths,
+      UplinkPaths uplinkPaths,
       BiConsumer<Integer, Boolean> pollRequester) {
     clock = kernel.getClock();
     timers = kernel.getTimers();
     this.membership = membership;
     copies = relay.buffer();
+    facilities = relay.outbox().getFacilities();
     receipts = relay.receipts();
     incarnations = relay.incarnations();
     rerouting = new ReroutingPolicy(clock, relay);
     this.transit = transit;
     this.paths = paths;
+    this.uplinkPaths = uplinkPaths;
     this.pollRequester = pollRequester;
   }
 
@@ -89,7 +103,7 @@ final class TransitScheduler {
       int destination = copy.getDestination();
       if ((copies.isOwn(copy) || copy.isPinned())
           && !membership.isRecipient(peerIndex, destination)
-          && paths.findNextHop(destination) == peerIndex) {
+          && uplinkPaths.findTransitHop(destination) == peerIndex) {
         Schedule schedule = schedulesByDestination.computeIfAbsent(destination, Schedule::new);
         if (!copies.isOwn(copy)) {
           schedule.pinnedCopies.add(copy);
@@ -138,12 +152,12 @@ final class TransitScheduler {
     }
 
     int findNextHop() {
-      return paths.findNextHop(destination);
+      return uplinkPaths.findTransitHop(destination);
     }
 
     void resumeTimer() {
       if (!resetAfterProgress() && !timer.isScheduled() && !dueSchedules.contains(this)) {
-        timer.scheduleAfter(MIN_INTERVAL_MICROS);
+        timer.scheduleAfter(getDelayMicros());
       }
     }
 
@@ -158,6 +172,7 @@ final class TransitScheduler {
       Set<Copy> candidates =
           streamCandidates().collect(Collectors.toCollection(LinkedHashSet::new));
       sentMicrosByCopy.keySet().removeIf(copy -> copy.getTokenCount() == 0);
+      Copy oldest = findBlockableNote();
       for (Copy copy : selectCopies(candidates)) {
         TransitBuffer.Body body =
             new TransitBuffer.Body(
@@ -167,7 +182,8 @@ final class TransitScheduler {
                     clock.getAgeMicros(),
                     urgent && !copy.isFragment()),
                 copy.getSender(),
-                deadlineMicros);
+                deadlineMicros,
+                copy.equals(oldest) ? signClaim(copy) : null);
         if (!transit.addBody(body)) {
           break;
         }
@@ -179,8 +195,42 @@ final class TransitScheduler {
         intervalMicros = MIN_INTERVAL_MICROS;
         nextAttemptMicros = deadlineMicros;
       } else if (bodyAdded) {
-        intervalMicros = Math.min(MAX_INTERVAL_MICROS, (long) (intervalMicros * BACKOFF_FACTOR));
+        double factor = isPathLive() ? BACKOFF_FACTOR : UPLINK_BACKOFF_FACTOR;
+        intervalMicros = Math.min(MAX_INTERVAL_MICROS, (long) (intervalMicros * factor));
       }
+    }
+
+    private boolean isPathLive() {
+      return uplinkPaths.findLiveHop(destination) != LivePaths.NO_PATH;
+    }
+
+    /** Returns the time from an offer to the first attempt. */
+    private long getDelayMicros() {
+      return isPathLive() || findNextHop() == paths.findUplinkHop()
+          ? MIN_INTERVAL_MICROS
+          : UPLINK_DELAY_MICROS;
+    }
+
+    /**
+     * Returns the oldest pending note, if its header may still make the destination wait. A copy
+     * that is held back there needs the claim as much as one that has no token.
+     */
+    private @Nullable Copy findBlockableNote() {
+      Copy oldest = facilities.findOldestPending(destination);
+      return oldest != null
+              && copies.readHeader(oldest).listPredecessors().stream()
+                  .anyMatch(range -> range.expiries().getExpirySeconds(range.firstSequence()) > 0)
+          ? oldest
+          : null;
+    }
+
+    private OldestPendingClaim signClaim(Copy oldest) {
+      SendOrder receipted =
+          membership.findFacility(destination) == null
+              ? SendOrder.NONE
+              : facilities.findReceipted(destination);
+      return OldestPendingClaim.sign(
+          copies.readNote(oldest), receipted, membership.getPrivateKeys());
     }
 
     private boolean isUrgent() {
@@ -216,7 +266,7 @@ final class TransitScheduler {
       } else {
         oldestMessageId = oldest.getMessageId();
         intervalMicros = MIN_INTERVAL_MICROS;
-        nextAttemptMicros = clock.getMonotonicMicros() + intervalMicros;
+        nextAttemptMicros = clock.getMonotonicMicros() + getDelayMicros();
         timer.scheduleAt(nextAttemptMicros);
       }
       dueSchedules.remove(this);
@@ -267,18 +317,24 @@ final class TransitScheduler {
     }
 
     /**
-     * Returns the live copies with no spare token, or none without a path via a carrier. A
-     * suspended one is sent once, and only toward another member than its holder, who may have
-     * failed silently.
+     * Returns the live copies with no spare token and the {@link #findBlockableNote blockable
+     * note}, or none without a path via a carrier. A suspended one is sent once, and only toward
+     * another member than its holder, who may have failed silently.
      */
     private Stream<Copy> streamCandidates() {
       if (findNextHop() == LivePaths.NO_PATH
           || membership.isRecipient(findNextHop(), destination)) {
         return Stream.empty();
       }
+      int nextHop = findNextHop();
       int recipient = paths.findRecipient(destination);
+      Copy blockable = findBlockableNote();
       return streamPendingCopies()
-          .filter(copy -> copy.getTokenCount() == 1)
+          .filter(copy -> copy.getTokenCount() == 1 || copy.equals(blockable))
+          .filter(
+              copy ->
+                  uplinkPaths.allowsUse(
+                      nextHop, TrafficClass.ofCopy(copy, false).getEnergyUse(false)))
           .filter(
               copy ->
                   !rerouting.isSuspended(copy)

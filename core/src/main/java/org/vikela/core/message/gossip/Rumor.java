@@ -85,8 +85,8 @@ public final class Rumor {
   }
 
   /** Writes the rumor as the next device holds it. */
-  public void writeForPeer(ByteWriter writer) {
-    write(writer, hasHopsLeft() ? 1 << HOP_SHIFT : 0, getPeerTokenCount());
+  public void writeForPeer(ByteWriter writer, int peerTokenCount) {
+    write(writer, hasHopsLeft() ? 1 << HOP_SHIFT : 0, peerTokenCount);
   }
 
   void writeForStore(ByteWriter writer) {

@@ -61,6 +61,22 @@ public final class RumorLog {
     return rumors.subList(start, rumors.size());
   }
 
+  /** Returns a view of the rumors from {@code startSerial} on, oldest first. */
+  public List<Rumor> listFrom(long startSerial) {
+    return rumors.subList((int) Math.max(0, startSerial - firstSerial), rumors.size());
+  }
+
+  /** Returns whether {@code rumor} is in the log, and has at least {@code startSerial}. */
+  public boolean containsFrom(Rumor rumor, long startSerial) {
+    return rumor.equals(find(rumor.getId()))
+        && firstSerial + (rumor.serial - (int) firstSerial) >= startSerial;
+  }
+
+  /** Returns whether {@code rumor} may still be offered to others than its target. */
+  public boolean isForwardable(Rumor rumor) {
+    return rumor.hasHopsLeft() && !isOlderThan(rumor, FORWARDING_MINUTES);
+  }
+
   public int size() {
     return rumors.size();
   }

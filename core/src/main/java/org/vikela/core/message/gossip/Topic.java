@@ -27,6 +27,11 @@ public interface Topic {
   /** Returns whether {@code peer}, which is not the target, should relay {@code rumor}. */
   boolean shouldForward(Rumor rumor, Member peer, PeerRoute route);
 
+  /** Returns whether every village needs {@code rumor}, and not only that of its target. */
+  default boolean isForEveryVillage(Rumor rumor) {
+    return false;
+  }
+
   /** Verifies {@code rumor}, acts on it and adds it to the log, unless it is known or invalid. */
   void accept(Rumor rumor, int ageSeconds);
 

@@ -7,6 +7,12 @@ import org.vikela.core.message.note.StreamId;
  * A note that has just become inbox entry {@code index}.
  *
  * @param remainingMicros an upper bound on the rest of its time to live
+ * @param copied whether it came from another member's inbox
  */
 public record AppendedNote(
-    long index, StreamId stream, long messageId, long remainingMicros, NoteContent content) {}
+    long index,
+    StreamId stream,
+    long messageId,
+    long remainingMicros,
+    NoteContent content,
+    boolean copied) {}

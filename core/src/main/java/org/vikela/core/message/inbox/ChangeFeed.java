@@ -21,19 +21,30 @@ import org.vikela.core.wire.ByteReader;
  */
 final class ChangeFeed {
   private static final int ITEM_CODE = 0;
+
+  /** In place of a position, stands for all entries that were stored before the log began. */
+  private static final long BASELINE_INDEX = 0;
+
   private static final Pattern CURSOR_FORMAT =
-      Pattern.compile("(\\d{1,18})-(\\d)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile("(\\d{1,18})-(\\d)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
   /**
    * A reader's position.
    *
    * @param recoveryPhase changes when senders become unverified or cease to be, which changes too
    *     many entries for the log
-   * @param number the last change that the reader has, which {@code epoch} wrote
+   * @param headNumber the last change of the log when the reader got the cursor, which {@code
+   *     epoch} wrote; the entries that it got show every change up to that one
+   * @param number the last change that the reader has
    * @param scanIndex the next position to scan, or 0 once the scan has ended
    */
   private record Cursor(
-      long incarnation, long recoveryPhase, long epoch, long number, long scanIndex) {
+      long incarnation,
+      long recoveryPhase,
+      long epoch,
+      long headNumber,
+      long number,
+      long scanIndex) {
     static Cursor parse(String text) {
       Matcher matcher = CURSOR_FORMAT.matcher(text);
       if (!matcher.matches()) {
@@ -46,11 +57,22 @@ final class ChangeFeed {
           Long.parseLong(matcher.group(2)),
           Long.parseLong(matcher.group(3)),
           Long.parseLong(matcher.group(4)),
-          Long.parseLong(matcher.group(5)));
+          Long.parseLong(matcher.group(5)),
+          Long.parseLong(matcher.group(6)));
     }
 
     String format() {
-      return incarnation + "-" + recoveryPhase + "-" + epoch + "-" + number + "-" + scanIndex;
+      return incarnation
+          + "-"
+          + recoveryPhase
+          + "-"
+          + epoch
+          + "-"
+          + headNumber
+          + "-"
+          + number
+          + "-"
+          + scanIndex;
     }
   }
 
@@ -75,25 +97,30 @@ final class ChangeFeed {
     log.appendLocalChange(feed, SharedEntries.encodeKey(index));
   }
 
+  /**
+   * Gives the entries of an upgraded store a change, whose epoch tells that store from any other
+   * image of the same device.
+   */
+  void appendMissingBaseline(long entryCount) {
+    if (entryCount > 0 && getChangeCount() == 0) {
+      appendChange(BASELINE_INDEX);
+    }
+  }
+
   /** Reads at most {@code limit} positions or changes. */
   InboxChanges listChanges(String after, int limit, RecordTable records, InboxView view) {
     long entryCount = records.getCount();
     Cursor cursor =
-        after.equals(InboxChanges.START_CURSOR)
-            ? createCursor(getChangeCount(), 1)
-            : Cursor.parse(after);
+        after.equals(InboxChanges.START_CURSOR) ? createStartCursor() : Cursor.parse(after);
     boolean restarted = !isInHistory(cursor, limit);
     if (restarted) {
-      cursor = createCursor(getChangeCount(), 1);
+      cursor = createStartCursor();
     }
     Map<Long, InboxEntry> entries = new LinkedHashMap<>();
     long number = cursor.number;
     long scanIndex = cursor.scanIndex > entryCount ? 0 : cursor.scanIndex;
     for (int count = 0; count < limit && (scanIndex != 0 || number < getChangeCount()); count++) {
-      long index =
-          scanIndex != 0
-              ? scanIndex
-              : new ByteReader(log.getChange(feed, ++number).key()).readVarint();
+      long index = scanIndex != 0 ? scanIndex : readIndex(log.getChange(feed, ++number));
       StoredRecord stored = records.findAt(index);
       if (stored != null && (scanIndex == 0 || stored.getLatest().index() == index)) {
         entries.computeIfAbsent(stored.getFirstIndex(), key -> view.createLatestEntry(stored));
@@ -103,7 +130,7 @@ final class ChangeFeed {
     List<InboxEntry> batch = new ArrayList<>(entries.values());
     return new InboxChanges(
         batch,
-        createCursor(number, scanIndex).format(),
+        createCursor(getChangeCount(), number, scanIndex).format(),
         restarted,
         scanIndex != 0 || number < getChangeCount());
   }
@@ -112,20 +139,31 @@ final class ChangeFeed {
   private boolean isInHistory(Cursor cursor, int limit) {
     long lastNumber = Math.min(getChangeCount(), cursor.number + limit);
     for (long number = cursor.number + 1; number <= lastNumber; number++) {
-      if (log.getChange(feed, number).isLost()) {
+      ChangeLog.Change change = log.getChange(feed, number);
+      if (change.isLost() || readIndex(change) == BASELINE_INDEX) {
         return false;
       }
     }
-    return cursor.number <= getChangeCount()
-        && cursor.equals(createCursor(cursor.number, cursor.scanIndex));
+    return cursor.number <= cursor.headNumber
+        && cursor.headNumber <= getChangeCount()
+        && cursor.equals(createCursor(cursor.headNumber, cursor.number, cursor.scanIndex));
   }
 
-  private Cursor createCursor(long number, long scanIndex) {
+  private static long readIndex(ChangeLog.Change change) {
+    return new ByteReader(change.key()).readVarint();
+  }
+
+  private Cursor createStartCursor() {
+    return createCursor(getChangeCount(), getChangeCount(), 1);
+  }
+
+  private Cursor createCursor(long headNumber, long number, long scanIndex) {
     int recoveryPhase = (membership.isRecovering() ? 1 : 0) + (membership.canWitness() ? 0 : 1);
     return new Cursor(
         kernel.getIncarnation(),
         recoveryPhase,
-        log.getChange(feed, number).epoch(),
+        log.getChange(feed, headNumber).epoch(),
+        headNumber,
         number,
         scanIndex);
   }

@@ -41,10 +41,7 @@ public enum Fact {
    */
   SENDER_ENTRY(14),
 
-  /**
-   * The subject is a correction by the note's sender that is held back, or that names the note only
-   * by its ODK instance id.
-   */
+  /** The subject is a correction by the note's sender, which may be held back or lost. */
   CORRECTED_BY(20),
 
   /** The subject is a note that this ODK edit replaces, and the version that note's sequence. */
@@ -54,7 +51,61 @@ public enum Fact {
   HELD_BY(22),
 
   /** The version is the age in seconds at which a held-back note has expired and need not wait. */
-  HELD_UNTIL(23);
+  HELD_UNTIL(23),
+
+  /** A mark, whose detail is the error for which a forwarder is repeating the note's post. */
+  FAILING(24),
+  /**
+   * The subject is a statement about the note, the version its {@code ReferralState}, and the
+   * detail its instructions. {@link StatusFacts} encodes this fact and the following ones.
+   */
+  STATUS(25),
+  /** When and where the statement in the subject was first made, and whether with instructions. */
+  STATUS_ORIGIN(26),
+  /** The version is the epoch day of the follow-up that the statement in the subject asks for. */
+  FOLLOW_UP(27),
+  /** The subject is a statement, and the version the id of a correction that names it. */
+  STATUS_REPLACED(28),
+  /** The least lower bound on an urgent note's age when a device showed it. */
+  SHOWN_AFTER(29),
+  /** The least upper bound on that age. */
+  SHOWN_BY(30),
+  /** The address that made the statement in the subject, and the one that it names. */
+  STATUS_ADDRESSES(31),
+  /** The subject is a statement that the note's sender has confirmed. */
+  STATUS_DELIVERED(32),
+  /** Only at the sender: a device that reports statuses has receipted the urgent note. */
+  STATUS_EXPECTED(33),
+  /** Only at the sender: a mark, for the follow-up of the statement in the subject. */
+  FOLLOWED_UP(34),
+  /**
+   * The subject is a note that passes this one on. The version is its destination's index plus 1.
+   */
+  ONWARD_NOTE(35),
+  /**
+   * The subject is such a note. The version is twice the code of its last warning, plus 1 once that
+   * is delivered.
+   */
+  ONWARD_WARNED(36),
+  /** The subject is such a note, which its sender has cancelled or retracted. */
+  ONWARD_RECALLED(37),
+  /**
+   * The subject is such a note's id plus the position of an attachment that was sent after or with
+   * it.
+   */
+  ONWARD_ATTACHMENT(38),
+  /**
+   * The subject is the referral that this note passes on. The version is its address's index plus
+   * 1.
+   */
+  ONWARD_FROM(39),
+  /**
+   * The version is a warning about the onward note in the subject. That note and the warning have
+   * it.
+   */
+  ORIGIN_WARNING(40),
+  /** The version counts how often the statement in the subject was sent again with no receipt. */
+  STATUS_REPEATED(41);
 
   private final int code;
 

@@ -47,7 +47,7 @@ public final class Facts {
     this.values = values;
   }
 
-  static Facts read(ByteReader reader) {
+  public static Facts read(ByteReader reader) {
     NavigableMap<Key, Value> values = new TreeMap<>();
     while (reader.hasRemaining()) {
       long header = reader.readVarint();
@@ -59,7 +59,7 @@ public final class Facts {
     return new Facts(values);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter writer = new ByteWriter();
     values.forEach(
         (key, value) -> {
@@ -81,7 +81,7 @@ public final class Facts {
   }
 
   /** Returns 0 if the fact is absent. */
-  long getVersion(Fact fact, long subject) {
+  public long getVersion(Fact fact, long subject) {
     return getValue(fact, subject).version;
   }
 
@@ -95,11 +95,30 @@ public final class Facts {
   }
 
   String getDetail(Fact fact) {
-    return getValue(fact, NO_SUBJECT).detail;
+    return getDetail(fact, NO_SUBJECT);
+  }
+
+  String getDetail(Fact fact, long subject) {
+    return getValue(fact, subject).detail;
+  }
+
+  /** Returns the facts whose codes are from {@code firstCode} to {@code lastCode}. */
+  Facts selectCodes(int firstCode, int lastCode) {
+    return new Facts(
+        new TreeMap<>(
+            values.subMap(
+                new Key(firstCode, Long.MIN_VALUE), new Key(lastCode + 1L, Long.MIN_VALUE))));
+  }
+
+  /** Returns these facts without {@code fact}, whatever its subject. */
+  Facts omitSubjects(Fact fact) {
+    NavigableMap<Key, Value> remaining = new TreeMap<>(values);
+    remaining.keySet().removeIf(key -> key.code == fact.getCode());
+    return new Facts(remaining);
   }
 
   /** Returns the subjects of {@code fact}, in ascending order. */
-  List<Long> listSubjects(Fact fact) {
+  public List<Long> listSubjects(Fact fact) {
     List<Long> subjects = new ArrayList<>();
     values
         .subMap(
@@ -147,13 +166,13 @@ public final class Facts {
   }
 
   /** Returns these facts without their details, which may quote the note. */
-  Facts withoutDetails() {
+  public Facts withoutDetails() {
     NavigableMap<Key, Value> stripped = new TreeMap<>(values);
     stripped.replaceAll((key, value) -> new Value(value.version, ""));
     return new Facts(stripped);
   }
 
-  Facts mergeWith(Facts other) {
+  public Facts mergeWith(Facts other) {
     NavigableMap<Key, Value> merged = new TreeMap<>(values);
     other.values.forEach((key, value) -> merged.merge(key, value, Value::selectMaximum));
     return new Facts(merged);

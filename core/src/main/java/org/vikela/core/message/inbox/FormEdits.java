@@ -22,9 +22,6 @@ final class FormEdits {
   /** Sender and the digest of a deprecated id: the message ids of the edits that state it. */
   private static final Table TABLE = new Table(1054, "form_edit");
 
-  /** Bounds the notes of its sender that one edit is compared with, the latest first. */
-  private static final int MAX_COMPARED_COUNT = 512;
-
   private final Transaction transaction;
   private final InboxLog log;
 
@@ -73,18 +70,19 @@ final class FormEdits {
     return !header.deprecatedId().isEmpty() && !header.deprecatedId().equals(header.instanceId());
   }
 
-  /** Returns the notes up to {@code lastIndex} that {@code edit} names, and what they replace. */
+  /**
+   * Returns the notes up to {@code lastIndex} that {@code edit} names, and what they replace. Reads
+   * each note of {@code sender} that is not erased.
+   */
   private List<Long> findOriginalIds(int sender, OdkHeader edit, long lastIndex) {
     List<Long> ids = new ArrayList<>();
-    int comparedCount = 0;
-    for (long index = lastIndex; index > 0 && comparedCount < MAX_COMPARED_COUNT; index--) {
+    for (long index = lastIndex; index > 0; index--) {
       int summary = log.getSummaries().getSummary(index);
       StoredRecord stored =
-          summary != 0 && InboxSummaries.getSender(summary) == sender
+          (summary & InboxSummaries.LISTED) != 0 && InboxSummaries.getSender(summary) == sender
               ? log.getRecords().findAt(index)
               : null;
       if (stored != null) {
-        comparedCount++;
         OdkHeader header = findHeader(log.getPayloads().findContent(stored.record));
         if (header != null && header.instanceId().equals(edit.deprecatedId())) {
           ids.add(stored.record.messageId());

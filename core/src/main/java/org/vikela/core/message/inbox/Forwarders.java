@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.NoteContent;
@@ -162,6 +163,15 @@ public final class Forwarders implements SharedItems {
   }
 
   /** A mark that names no member, as from a program that is not registered, stands for all. */
+  boolean isEmpty() {
+    return positions.isEmpty();
+  }
+
+  static boolean isForwardedBy(Facts facts, OwnIndexes ownIndexes) {
+    return isForwardedBy(facts, ownIndexes.current())
+        || ownIndexes.former().stream().anyMatch(index -> isForwardedBy(facts, index));
+  }
+
   static boolean isForwardedBy(Facts facts, int memberIndex) {
     List<Long> memberIndexes = facts.listSubjects(Fact.FORWARDED_BY);
     return facts.isSet(Fact.FORWARDED)
@@ -185,12 +195,12 @@ public final class Forwarders implements SharedItems {
 
   /** Returns whether a forwarder of this device takes {@code entry}, and has not marked it. */
   boolean isAwaitedLocally(InboxRecord entry) {
-    return isForwardedLocally(entry) && !isForwardedBy(entry.facts(), membership.getSelf().index());
+    return isForwardedLocally(entry) && !isForwardedBy(entry.facts(), membership.getOwnIndexes());
   }
 
   /** Returns whether {@code entry} is a facility's, and a forwarder of this device takes it. */
   boolean isForwardedByThisMember(InboxRecord entry) {
-    return entry.stream().destination() != membership.getSelf().index()
+    return !membership.getOwnIndexes().contains(entry.stream().destination())
         && isForwardedLocally(entry);
   }
 
@@ -208,7 +218,11 @@ public final class Forwarders implements SharedItems {
   }
 
   private boolean isInScope(long scope, InboxRecord entry) {
-    int destination = entry.stream().destination();
+    OwnIndexes ownIndexes = membership.getOwnIndexes();
+    int destination =
+        ownIndexes.contains(entry.stream().destination())
+            ? ownIndexes.current()
+            : entry.stream().destination();
     return scope == encodeScope(destination, false)
         || (scope == encodeScope(destination, true) && mayBeSubmission(entry));
   }

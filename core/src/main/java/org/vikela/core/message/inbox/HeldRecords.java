@@ -245,7 +245,7 @@ public final class HeldRecords implements SharedItems {
             .writeVarint(row.stampMicros)
             .writeBytes(record.writeFields().toByteArray())
             .toByteArray());
-    if (record.stream().destination() != selfIndex) {
+    if (!membership.getOwnIndexes().contains(record.stream().destination())) {
       changeLog.appendChange(new Feed(record.stream().destination(), HELD_CODE), key);
     }
   }

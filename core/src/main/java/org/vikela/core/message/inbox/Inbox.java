@@ -48,8 +48,8 @@ import org.vikela.core.platform.StoreReader;
 public final class Inbox {
   /** The receipts that this device knows. */
   public interface ReceiptStore {
-    /** Adds the receipt of a note that is in the inbox. */
-    void issueReceipt(NoteHeader header, byte[] receipt);
+    /** Adds a note's receipt. It names this device if {@code isHolder}, where that is of use. */
+    void issueReceipt(NoteHeader header, byte[] receipt, boolean isHolder);
 
     boolean hasReceipt(long sealedId);
   }
@@ -103,8 +103,7 @@ public final class Inbox {
         .filter(note -> log.getRecords().findNote(note.messageId()) != null)
         .forEach(note -> restored.removeNote(note.encodeKey()));
     appender =
-        new StreamAppender(
-            kernel, membership.getSelf().index(), log, heldBack, this::onNoteAppended);
+        new StreamAppender(kernel, membership.getOwnIndexes(), log, heldBack, this::onNoteAppended);
     proofTimer = kernel.getTimers().createTimer(this::releaseProvenNotes);
     gapTimer = kernel.getTimers().createTimer(this::releaseGaps);
     kernel.addAgeListener(() -> scheduleRelease(0));
@@ -181,6 +180,10 @@ public final class Inbox {
     if (heldBack.getCount() > 0 && receiptedSenders.add(sender)) {
       proofTimer.scheduleAfter(0);
     }
+  }
+
+  public NoteCipher getCipher() {
+    return cipher;
   }
 
   /** Returns whether {@code sender} sealed {@code note} for this handset. */
@@ -322,7 +325,7 @@ public final class Inbox {
       restoreContent(
           header, plaintext, describeArrival(sealed, plaintext.envelope(), age).messageId());
     }
-    issueReceipt(header);
+    issueReceipt(header, !log.isDeletedOnlyLocally(sealed.getMessageId()));
   }
 
   private void restoreContent(NoteHeader header, NoteCipher.Plaintext plaintext, long messageId) {
@@ -484,13 +487,13 @@ public final class Inbox {
     } else {
       publisher.recordDelivery(stream.sender(), note.sealedId());
     }
-    issueReceipt(note.header());
+    issueReceipt(note.header(), true);
   }
 
-  private void issueReceipt(NoteHeader header) {
+  private void issueReceipt(NoteHeader header, boolean isHolder) {
     byte[] receipt = log.findReceipt(header);
     if (receipt != null && receipt.length > 0) {
-      receipts.issueReceipt(header, receipt);
+      receipts.issueReceipt(header, receipt, isHolder);
     }
   }
 }

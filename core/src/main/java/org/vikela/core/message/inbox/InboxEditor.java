@@ -3,6 +3,7 @@ package org.vikela.core.message.inbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
@@ -39,15 +40,8 @@ public final class InboxEditor {
 
   /** Changes the marks of entry {@code index}, unless it is deleted, and returns the entry. */
   public InboxEntry markEntry(long index, InboxMarks.Update update) {
-    String reason = update.setAsideReason();
-    if (reason != null && reason.length() > InboxMarks.MAX_REASON_LENGTH) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.INVALID,
-          "reason has "
-              + reason.length()
-              + " characters, over the limit of "
-              + InboxMarks.MAX_REASON_LENGTH);
-    }
+    validateReason(update.setAsideReason());
+    validateReason(update.failingReason());
     StoredRecord stored = records.requireAt(index);
     boolean lost = payloads.isLost(stored.record);
     Facts gapMarks =
@@ -118,9 +112,8 @@ public final class InboxEditor {
 
   /** A deleted retraction or quarantined correction still affects another note. */
   private boolean isDecidableTombstone(InboxRecord record) {
-    NoteMetadata note = record.note();
     return record.findRetractedId() != null
-        || (note != null && !note.correctedIds().isEmpty() && resolver.isQuarantined(record));
+        || (!record.listCorrectedIds().isEmpty() && resolver.isQuarantined(record));
   }
 
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
@@ -136,10 +129,10 @@ public final class InboxEditor {
   /** See {@code ReceivedNotes.rejectEntry}. */
   public InboxEntry rejectEntry(long index) {
     InboxRecord record = records.requireAt(index).record;
-    Verdict verdict = record.note() == null ? Verdict.APPLIED : resolver.judgeNote(record);
+    Verdict verdict = record.note() == null ? Verdict.APPLIED : resolver.judgeContent(record);
     if (verdict == Verdict.APPLIED) {
       throw createConflict(
-          "inbox entry " + index + " is no disputed retraction or note of a revoked handset");
+          "inbox entry " + index + " is no disputed retraction or quarantined note");
     } else if (verdict == Verdict.DISPUTED) {
       decideNote(record, false);
     }
@@ -180,7 +173,7 @@ public final class InboxEditor {
     }
     int selfIndex = membership.getSelf().index();
     int destination = stored.record.stream().destination();
-    if (destination == selfIndex
+    if (membership.getOwnIndexes().contains(destination)
         || (membership.isRecipient(selfIndex, destination) && !damaged && !stored.deletedLocally)) {
       mergeFacts(stored, Facts.NONE.with(Fact.DELETED));
     } else if (!stored.record.erased()) {
@@ -263,7 +256,9 @@ public final class InboxEditor {
   /** Adds {@code facts} to {@code stored}, and erases it if one of them is its deletion. */
   void mergeFacts(StoredRecord stored, Facts facts) {
     InboxRecord previous = stored.record;
-    stored.record = previous.withFacts(previous.facts().mergeWith(facts));
+    stored.record =
+        log.getStatuses()
+            .addImpliedStatement(previous.withFacts(previous.facts().mergeWith(facts)));
     Facts merged = stored.record.facts();
     if (merged.isSet(Fact.DELETED) && !previous.erased()) {
       transaction.requireErasure();
@@ -272,10 +267,15 @@ public final class InboxEditor {
       if (!previous.erased()
           && previous.facts().isSet(Fact.SET_ASIDE)
           && merged.getVersion(Fact.RETRIED) > previous.facts().getVersion(Fact.RETRIED)
-          && stored.getLatest().withholding() != Withholding.QUARANTINED) {
+          && !stored.getLatest().withholding().isQuarantine()) {
         writer.appendAgain(stored);
       }
-      writer.saveFacts(stored);
+      if (StatusFacts.omitTransferFacts(merged)
+          .equals(StatusFacts.omitTransferFacts(previous.facts()))) {
+        writer.shareFacts(stored);
+      } else {
+        writer.saveFacts(stored);
+      }
     }
   }
 
@@ -323,6 +323,11 @@ public final class InboxEditor {
     if (reason != null) {
       facts = facts.withDetail(Fact.SET_ASIDE, reason);
     }
+    if (forwarded || reason != null) {
+      facts = facts.withDetail(Fact.FAILING, "");
+    } else if (update.failingReason() != null) {
+      facts = facts.withDetail(Fact.FAILING, update.failingReason());
+    }
     if (update.possiblyForwarded()) {
       facts = facts.with(Fact.POSSIBLY_FORWARDED);
     }
@@ -369,6 +374,17 @@ public final class InboxEditor {
     StoredRecord retracted = records.findNote(sender, retractedId);
     if (retracted != null) {
       mergeFacts(retracted, Facts.NONE.withVersion(Fact.DECIDED, retractionId, version));
+    }
+  }
+
+  private static void validateReason(@Nullable String reason) {
+    if (reason != null && reason.length() > InboxMarks.MAX_REASON_LENGTH) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.INVALID,
+          "reason has "
+              + reason.length()
+              + " characters, over the limit of "
+              + InboxMarks.MAX_REASON_LENGTH);
     }
   }
 

@@ -47,6 +47,9 @@ public final class InboxLog {
   private final RestoredNotes restored;
   private final InboxView view;
   private final InboxEditor editor;
+  private final StatusEditor statuses;
+  private final UnseenNotes unseenNotes;
+  private final OnwardFacts onward;
   private final Forwarders forwarders;
   private final FacilityNotes facilityNotes;
   private final CancelledNotes cancelledNotes;
@@ -60,15 +63,18 @@ public final class InboxLog {
     records = new RecordTable(transaction, summaries.getLastIndex());
     payloads = new NotePayloads(transaction);
     SenderStandings standings = new SenderStandings(membership);
-    resolver = new NoteResolver(records, standings::isSuspect, membership.getSelf().index());
+    resolver = new NoteResolver(records, standings::isSuspect, membership.getOwnIndexes());
     writer = new RecordWriter(kernel, membership, changeLog, records, resolver, summaries);
     restored = new RestoredNotes(kernel);
     view =
         new InboxView(kernel.getIncarnation(), membership, standings, records, payloads, resolver);
     forwarders = new Forwarders(transaction, payloads, resolver, membership, changeLog);
     editor = new InboxEditor(transaction, membership, this);
+    statuses = new StatusEditor(kernel, membership, this);
+    unseenNotes = new UnseenNotes(membership, this);
     facilityNotes = new FacilityNotes(transaction, records);
     cancelledNotes = new CancelledNotes(transaction, records, writer);
+    onward = new OnwardFacts(this);
     editor.addDeletionListener(
         entry -> facilityNotes.packNote(Objects.requireNonNull(entry.messageId())));
     InboxRepair.repairDamage(kernel, records, payloads, writer.getFeed());
@@ -118,12 +124,24 @@ public final class InboxLog {
     return editor;
   }
 
+  public StatusEditor getStatuses() {
+    return statuses;
+  }
+
+  public UnseenNotes getUnseenNotes() {
+    return unseenNotes;
+  }
+
+  public OnwardFacts getOnward() {
+    return onward;
+  }
+
   public Forwarders getForwarders() {
     return forwarders;
   }
 
-  public InboxQuery createQuery(InboxFilter filter, InboxFilter.@Nullable DigestTest digestTest) {
-    return new InboxQuery(membership, this, filter, digestTest);
+  public InboxQuery createQuery(InboxFilter filter, InboxFilter.@Nullable TermTest termTest) {
+    return new InboxQuery(membership, this, filter, termTest);
   }
 
   public InboxCounts getCounts() {
@@ -163,7 +181,7 @@ public final class InboxLog {
   public void recordNoteChange(int sender, long messageId) {
     StoredRecord stored = records.findNote(sender, messageId);
     if (stored != null) {
-      writer.getFeed().appendChange(stored.getLatest().index());
+      writer.reportChange(stored);
     }
   }
 
@@ -209,14 +227,31 @@ public final class InboxLog {
     return record != null && !record.erased();
   }
 
+  /** Returns whether the inbox has the tombstone of the note of {@code sender}. */
+  public boolean hasTombstone(int sender, long messageId) {
+    InboxRecord record = records.findRecord(sender, messageId);
+    return record != null && record.isTombstone();
+  }
+
   /** Returns whether the inbox has the tombstone of the facility note with {@code messageId}. */
   public boolean isFacilityNoteErased(long messageId) {
     StoredRecord stored = records.findNote(messageId);
     return stored != null && stored.record.erased() && isShared(stored.record.stream());
   }
 
+  /** Returns whether the note with {@code messageId} is a tombstone that no colleague gets. */
+  boolean isDeletedOnlyLocally(long messageId) {
+    StoredRecord stored = records.findNote(messageId);
+    return stored != null && stored.isUnshared();
+  }
+
   public void addAppendListener(Consumer<AppendedNote> listener) {
     appendListeners.add(listener);
+  }
+
+  /** Passes each record to {@code listener} after it has changed, here or on another member. */
+  public void addChangeListener(Consumer<InboxRecord> listener) {
+    writer.addChangeListener(listener);
   }
 
   /** Passes each note to {@code listener} just before it is erased. */
@@ -278,6 +313,9 @@ public final class InboxLog {
             List.of(),
             null);
     Facts facts = Facts.NONE.withMark(Fact.RECEIVED, !restored.removeNote(note.encodeKey()));
+    if (metadata.urgent()) {
+      facts = StatusFacts.addArrival(facts, metadata.delay());
+    }
     long sequence = header.sequence();
     return appendNote(
         new InboxRecord(header.getSource(), sequence, sequence, metadata, false, false, facts),
@@ -338,7 +376,11 @@ public final class InboxLog {
         envelope == null ? received.requireNote() : received.requireNote().withReferences(envelope);
     StreamId stream = received.stream();
     Facts facts = SenderNames.addEntry(received.facts(), membership, stream, envelope);
-    StoredRecord stored = appendRecord(received.withNote(note).withFacts(facts), recovered);
+    InboxRecord record = received.withNote(note).withFacts(facts);
+    // A new member copies old notes too, whose senders no longer wait.
+    boolean recent = note.delay().minimumMicros() < note.ttlSeconds() * Micros.SECOND;
+    StoredRecord stored =
+        appendRecord(recent ? statuses.addImpliedStatement(record) : record, recovered);
     long index = stored.getFirstIndex();
     if (received.erased()) {
       auditRange(stored, FacilityEvent.RangeAppended.Kind.DELETED);
@@ -349,7 +391,7 @@ public final class InboxLog {
     if (content != null) {
       long remainingMicros = note.ttlSeconds() * Micros.SECOND - note.delay().minimumMicros();
       AppendedNote appended =
-          new AppendedNote(index, stream, note.messageId(), remainingMicros, content);
+          new AppendedNote(index, stream, note.messageId(), remainingMicros, content, copied);
       appendListeners.forEach(listener -> listener.accept(appended));
     }
     if (!isShared(stream) && !facts.isSet(Fact.RECEIVED)) {
@@ -392,7 +434,7 @@ public final class InboxLog {
   }
 
   private boolean isShared(StreamId stream) {
-    return stream.destination() != membership.getSelf().index();
+    return !membership.getOwnIndexes().contains(stream.destination());
   }
 
   /** An {@code outOfOrder} record unlists the entries for its single positions. */

@@ -4,14 +4,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.TermPage;
 
-/** Selects entries by their summaries and digests, and reads only those that may match. */
+/** Selects entries by their summaries and terms, and reads only those that may match. */
 public final class InboxQuery {
   /** These bound the heap of a batch, and the time for which it blocks the device. */
   private static final int MAX_BATCH_ROWS = 64;
@@ -21,7 +23,7 @@ public final class InboxQuery {
   private final Membership membership;
   private final InboxLog log;
   private final InboxFilter filter;
-  private final InboxFilter.@Nullable DigestTest digestTest;
+  private final InboxFilter.@Nullable TermTest termTest;
 
   /** For each sender, those of its past and present names that the filter accepts. */
   private final Map<Integer, List<Member>> matchingNames = new HashMap<>();
@@ -33,11 +35,11 @@ public final class InboxQuery {
       Membership membership,
       InboxLog log,
       InboxFilter filter,
-      InboxFilter.@Nullable DigestTest digestTest) {
+      InboxFilter.@Nullable TermTest termTest) {
     this.membership = membership;
     this.log = log;
     this.filter = filter;
-    this.digestTest = digestTest;
+    this.termTest = termTest;
     requireFlag(InboxSummaries.LISTED, true);
     requireFlag(InboxSummaries.UNREAD, filter.unread());
     requireFlag(InboxSummaries.ANSWERED, filter.answered());
@@ -62,7 +64,8 @@ public final class InboxQuery {
     int rowCount = 0;
     int byteCount = 0;
     long pageIndex = -1;
-    List<byte[]> digests = List.of();
+    TermPage page = TermPage.EMPTY;
+    BiPredicate<Member, Integer> pageTest = (sender, offset) -> true;
     while (index > 1
         && entries.size() < limit
         && rowCount < MAX_BATCH_ROWS
@@ -72,13 +75,15 @@ public final class InboxQuery {
           || (filter.sender() != null && listMatchingNames(summary).isEmpty())) {
         continue;
       }
-      if (digestTest != null) {
+      if (termTest != null) {
         if (pageIndex != SearchIndex.getPageIndex(index)) {
           pageIndex = SearchIndex.getPageIndex(index);
-          digests = log.getSearchIndex().readPage(pageIndex);
+          page = log.getSearchIndex().readPage(pageIndex);
+          pageTest = termTest.testPage(page);
           rowCount++;
         }
-        if (!mayMatch(digestTest, summary, digests.get(SearchIndex.getOffset(index)))) {
+        int offset = SearchIndex.getOffset(index);
+        if (page.isIndexed(offset) && !mayMatch(pageTest, summary, offset)) {
           continue;
         }
       }
@@ -100,9 +105,9 @@ public final class InboxQuery {
     }
   }
 
-  private boolean mayMatch(InboxFilter.DigestTest test, int summary, byte[] digest) {
+  private boolean mayMatch(BiPredicate<Member, Integer> test, int summary, int offset) {
     for (Member sender : listMatchingNames(summary)) {
-      if (digest.length == 0 || test.mayMatch(sender, digest)) {
+      if (test.test(sender, offset)) {
         return true;
       }
     }

@@ -17,9 +17,8 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * The flags and the sender of every listed entry, in 4 bytes of heap each, so that counts and
- * filters read no row. They are stored in pages, and a missing page is computed again from the
- * records.
+ * The flags and the sender of every entry, in 4 bytes of heap each, so that counts and filters read
+ * no row. They are stored in pages, and a missing page is computed again from the records.
  */
 final class InboxSummaries {
   /** The position is the latest of a record that is not erased. */
@@ -34,6 +33,7 @@ final class InboxSummaries {
   /** The entry is addressed to a facility. */
   static final int SHARED = 1 << 6;
 
+  /** A records system has refused the entry, or keeps failing on it. */
   static final int SET_ASIDE = 1 << 7;
 
   /** The note, or a retraction or correction of it, waits for a person's decision. */
@@ -43,24 +43,12 @@ final class InboxSummaries {
   private static final int PAGE_SIZE = 64;
   private static final int SUMMARIES_TAG = 1;
 
-  /** Shared by the pages that list no entry, and never modified. */
-  private static final int[] NO_SUMMARIES = new int[PAGE_SIZE];
-
   private static final class Page {
-    int[] summaries = NO_SUMMARIES;
+    final int[] summaries = new int[PAGE_SIZE];
     int size;
-    int listedCount;
 
     void setSummary(int offset, int summary) {
-      if (listedCount == 0 && summary != 0) {
-        summaries = new int[PAGE_SIZE];
-      }
-      listedCount += Integer.signum(summary) - Integer.signum(summaries[offset]);
-      if (listedCount == 0) {
-        summaries = NO_SUMMARIES;
-      } else {
-        summaries[offset] = summary;
-      }
+      summaries[offset] = summary;
       size = Math.max(size, offset + 1);
     }
   }
@@ -131,23 +119,21 @@ final class InboxSummaries {
   static int summarizeRecord(StoredRecord stored, NoteResolver resolver) {
     InboxRecord record = stored.record;
     if (record.erased()) {
-      // The standing of its sender decides whether a deleted retraction applies.
-      return record.findRetractedId() == null
-          ? 0
-          : ROUTINE | (record.stream().sender() << FLAG_BITS);
+      // A tombstone's status follows its sender's standing too. The flag makes the summary nonzero.
+      return ROUTINE | (record.stream().sender() << FLAG_BITS);
     }
-    int summary = record.stream().destination() == resolver.selfIndex() ? 0 : SHARED;
+    int summary = resolver.ownIndexes().contains(record.stream().destination()) ? 0 : SHARED;
     if (record.isNote()) {
       summary |= record.requireNote().urgent() ? URGENT : ROUTINE;
       summary |= resolver.isUndecided(record) ? UNDECIDED : 0;
     }
-    InboxMarks marks = InboxView.getMarks(stored, resolver.selfIndex());
+    InboxMarks marks = InboxView.getMarks(stored, resolver.ownIndexes());
     return summary
         | LISTED
         | (marks.read() ? 0 : UNREAD)
         | (marks.answered() ? ANSWERED : 0)
         | (marks.forwarded() ? FORWARDED : 0)
-        | (marks.setAsideReason() == null ? 0 : SET_ASIDE)
+        | (marks.setAsideReason() == null && marks.failingReason() == null ? 0 : SET_ASIDE)
         | (record.stream().sender() << FLAG_BITS);
   }
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
@@ -50,17 +51,20 @@ public final class InboxView {
   }
 
   /** Returns the shared marks with those that this device set on the gap of a damaged note. */
-  static InboxMarks getMarks(StoredRecord stored, int selfIndex) {
+  static InboxMarks getMarks(StoredRecord stored, OwnIndexes ownIndexes) {
     Facts facts = stored.record.facts();
     return new InboxMarks(
         facts.isSet(Fact.READ) || stored.gapMarks.isSet(Fact.READ),
         NoteResolver.isAnswered(facts) || stored.gapMarks.isSet(Fact.ANSWERED),
         facts.isSet(Fact.FORWARDED),
-        facts.isSet(Fact.SET_ASIDE) && !stored.record.erased()
-            ? facts.getDetail(Fact.SET_ASIDE)
-            : null,
+        findReason(stored.record, Fact.SET_ASIDE),
+        findReason(stored.record, Fact.FAILING),
         facts.isSet(Fact.POSSIBLY_FORWARDED),
-        Forwarders.isForwardedBy(facts, selfIndex));
+        Forwarders.isForwardedBy(facts, ownIndexes));
+  }
+
+  private static @Nullable String findReason(InboxRecord record, Fact mark) {
+    return record.facts().isSet(mark) && !record.erased() ? record.facts().getDetail(mark) : null;
   }
 
   public InboxEntry getEntry(long index) {
@@ -80,9 +84,8 @@ public final class InboxView {
         status == null || isRepairedLater(stored, index)
             ? null
             : readMessage(stored, status, index);
-    boolean quarantined =
-        (status != null && status.quarantined())
-            || findPastWithholding(stored, index) == Withholding.QUARANTINED;
+    Withholding withholding = findPastWithholding(stored, index);
+    boolean quarantined = (status != null && status.quarantined()) || withholding.isQuarantine();
     int offset = stored.findOffset(index);
     StoredRecord.Position position = stored.positions.get(offset);
     boolean superseded = index != stored.getLatest().index();
@@ -104,15 +107,33 @@ public final class InboxView {
         offset == 0 ? 0 : stored.positions.get(offset - 1).index(),
         superseded ? stored.positions.get(offset + 1).index() : stored.replacementIndex,
         superseded,
+        message != null && withholding == Withholding.QUARANTINED_LATER,
         record.erased(),
-        getMarks(stored, membership.getSelf().index()),
+        getMarks(stored, membership.getOwnIndexes()),
+        StatusFacts.resolveStatus(record.facts()),
         note == null ? null : note.messageId(),
         message,
         record.erased() && status != null && status.ownVerdict() == Verdict.APPLIED
             ? record.findRetractedId()
             : null,
         record.listCorrectedIds(),
-        status == null ? null : status.repeatedId());
+        status == null ? null : status.repeatedId(),
+        status == null ? null : findDispute(record, status.retraction()),
+        record.isTombstone()
+            && !record.listCorrectedIds().isEmpty()
+            && resolver.judgeContent(record) == Verdict.DISPUTED);
+  }
+
+  private InboxEntry.@Nullable Dispute findDispute(
+      InboxRecord note, NoteResolver.@Nullable Retraction retraction) {
+    if (retraction == null) {
+      return null;
+    }
+    long decision =
+        resolver.getDecision(note.stream().sender(), note.messageId(), retraction.messageId());
+    return decision == 0 && retraction.verdict() == Verdict.APPLIED
+        ? null
+        : new InboxEntry.Dispute(retraction.messageId(), decision);
   }
 
   private static Withholding findPastWithholding(StoredRecord stored, long index) {
@@ -148,7 +169,6 @@ public final class InboxView {
     boolean clocksAgree =
         statedMillis <= receivedMillis
             && Math.abs(statedMillis - impliedMillis) <= WALL_TOLERANCE_MILLIS;
-    NoteResolver.Retraction retraction = status.retraction();
     return new InboxEntry.Message(
         note.messageId(),
         note.urgent() ? Priority.URGENT : Priority.ROUTINE,
@@ -162,10 +182,6 @@ public final class InboxView {
         status.findRetractionId(Verdict.APPLIED),
         status.findRetractionId(Verdict.DISPUTED),
         status.findRetractionId(Verdict.REJECTED),
-        retraction == null
-            ? 0
-            : resolver.getDecision(
-                stored.record.stream().sender(), note.messageId(), retraction.messageId()),
         status.correctionId(),
         status.disputedCorrectionId(),
         status.missingCorrectionId(),

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.message.note.SendOrder;
 import org.vikela.core.message.note.StreamId;
 
@@ -17,7 +18,7 @@ import org.vikela.core.message.note.StreamId;
  *
  * @param suspectTest tests whether the handset that wrote a stream may be revoked
  */
-record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIndex) {
+record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes ownIndexes) {
   /** How a note refers to a subject: to another note's id, or to the digest of a request. */
   enum Link {
     RETRACTS,
@@ -81,7 +82,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
         judgeNote(note),
         findRetraction(note),
         corrections.stream()
-            .filter(correction -> judgeNote(correction) == Verdict.APPLIED)
+            .filter(correction -> judgeContent(correction) == Verdict.APPLIED)
             .map(InboxRecord::messageId)
             .findFirst()
             .orElse(null),
@@ -116,6 +117,17 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
     return decision == 0 && note.findRetractedId() == null && note.facts().isSet(Fact.HANDLED)
         ? Verdict.APPLIED
         : judgeDecision(decision, note.stream());
+  }
+
+  /**
+   * As {@link #judgeNote}, but a note that only a restored store had is disputed too, since the
+   * lost disk may have had its retraction. A retraction cannot be retracted.
+   */
+  Verdict judgeContent(InboxRecord note) {
+    Verdict verdict = judgeNote(note);
+    return verdict == Verdict.APPLIED && isQuarantined(note) && note.findRetractedId() == null
+        ? Verdict.DISPUTED
+        : verdict;
   }
 
   /** Returns the version of the last decision about {@code note}, or 0. */
@@ -218,7 +230,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
   }
 
   private boolean isPersonal(InboxRecord note) {
-    return note.stream().destination() == selfIndex;
+    return ownIndexes.contains(note.stream().destination());
   }
 
   /** Returns the corrections of {@code note} that are not rejected, the latest first. */
@@ -239,7 +251,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, int selfIn
   }
 
   private @Nullable Long findDisputedId(List<InboxRecord> corrections) {
-    return !corrections.isEmpty() && judgeNote(corrections.get(0)) == Verdict.DISPUTED
+    return !corrections.isEmpty() && judgeContent(corrections.get(0)) == Verdict.DISPUTED
         ? corrections.get(0).messageId()
         : null;
   }

@@ -158,7 +158,8 @@ public final class RecordTable implements NoteResolver.Records {
     }
     addLink(NoteResolver.Link.RETRACTS, sender, note.retractedId(), note.messageId());
     addLink(NoteResolver.Link.SHARES_REQUEST, sender, note.requestDigest(), note.messageId());
-    note.correctedIds()
+    record
+        .listCorrectedIds()
         .forEach(id -> addLink(NoteResolver.Link.CORRECTS, sender, id, note.messageId()));
   }
 
@@ -187,7 +188,7 @@ public final class RecordTable implements NoteResolver.Records {
     return identities.findRow(record.encodeIdentityKey()) != null
         && (note == null
             || (note.retractedId() == null
-                && note.correctedIds().isEmpty()
+                && record.listCorrectedIds().isEmpty()
                 && (note.requestDigest() == null
                     || listLinks(NoteResolver.Link.SHARES_REQUEST, sender, note.requestDigest())
                         .contains(note.messageId()))));

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
@@ -32,6 +33,7 @@ final class RecordWriter {
   private final SearchIndex searchIndex;
   private final ChangeFeed feed;
   private final StandingWatcher standings;
+  private Consumer<InboxRecord> changeListener = record -> {};
 
   RecordWriter(
       Kernel kernel,
@@ -49,6 +51,7 @@ final class RecordWriter {
     searchIndex = new SearchIndex(transaction, summaries::isListed);
     feed = new ChangeFeed(kernel, membership, changeLog);
     records.repairIndexes();
+    feed.appendMissingBaseline(records.getCount());
     summaries.computeMissing(
         records.getCount(),
         transaction.getLostRows().affectsAny(MessageTables.INBOX),
@@ -64,6 +67,16 @@ final class RecordWriter {
     return searchIndex;
   }
 
+  /** Passes each record whose status, facts or attachments change to {@code listener}. */
+  void addChangeListener(Consumer<InboxRecord> listener) {
+    changeListener = changeListener.andThen(listener);
+  }
+
+  void reportChange(StoredRecord stored) {
+    feed.appendChange(stored.getLatest().index());
+    changeListener.accept(stored.record);
+  }
+
   ChangeFeed getFeed() {
     return feed;
   }
@@ -76,7 +89,7 @@ final class RecordWriter {
     stored.outOfOrder = outOfOrder;
     addPosition(stored);
     saveIndexed(stored);
-    if (withholdIfQuarantined(stored)) {
+    if (withholdIfQuarantined(stored, Withholding.QUARANTINED)) {
       records.saveRecord(stored);
     }
     return stored;
@@ -89,23 +102,40 @@ final class RecordWriter {
     int sender = record.stream().sender();
     if (record.note() != null) {
       for (long id : records.listLinks(NoteResolver.Link.RETRACTS, sender, record.messageId())) {
-        addRetraction(
-            stored, id, Objects.requireNonNullElse(records.findRecord(sender, id), record));
+        InboxRecord retraction = Objects.requireNonNullElse(records.findRecord(sender, id), record);
+        addFact(stored, Fact.RETRACTED_BY, id, retraction.stream().senderIncarnation());
+      }
+      for (long id : records.listLinks(NoteResolver.Link.CORRECTS, sender, record.messageId())) {
+        addFact(stored, Fact.CORRECTED_BY, id, 1);
       }
     }
     saveFacts(stored);
-    Long retractedId = record.findRetractedId();
-    StoredRecord retracted = retractedId == null ? null : records.findNote(sender, retractedId);
-    if (retracted != null && addRetraction(retracted, record.messageId(), record)) {
-      saveFacts(retracted);
+    if (record.note() != null) {
+      markTarget(
+          record, record.findRetractedId(), Fact.RETRACTED_BY, record.stream().senderIncarnation());
+      record.listCorrectedIds().forEach(id -> markTarget(record, id, Fact.CORRECTED_BY, 1));
+    }
+  }
+
+  /** States {@code fact} in the target's record, which a member who lacks {@code note} gets too. */
+  private void markTarget(InboxRecord note, @Nullable Long targetId, Fact fact, long version) {
+    StoredRecord target =
+        targetId == null ? null : records.findNote(note.stream().sender(), targetId);
+    if (target != null && addFact(target, fact, note.messageId(), version)) {
+      saveFacts(target);
     }
   }
 
   /** Saves a record whose shared part has changed, and offers it to the other members. */
   void saveFacts(StoredRecord stored) {
-    InboxRecord record = stored.record;
     stored.changedMicros = kernel.getClock().getAgeMicros();
-    if (record.stream().destination() != resolver.selfIndex() && !record.isElsewhere()) {
+    shareFacts(stored);
+  }
+
+  /** As {@link #saveFacts}, but the retention period goes on. */
+  void shareFacts(StoredRecord stored) {
+    InboxRecord record = stored.record;
+    if (!resolver.ownIndexes().contains(record.stream().destination()) && !record.isElsewhere()) {
       changeLog.appendChange(
           new Feed(record.stream().destination(), SharedItems.ENTRY_CODE),
           SharedEntries.encodeKey(stored.getFirstIndex()));
@@ -123,15 +153,19 @@ final class RecordWriter {
   void appendAgain(StoredRecord stored) {
     updateSummary(stored.getLatest().index(), 0);
     addPosition(stored);
-    withholdIfQuarantined(stored);
+    withholdIfQuarantined(stored, Withholding.QUARANTINED);
     kernel.getTransaction().audit(new NoteEvent.EntryAccepted(stored.getLatest().index()));
   }
 
   /** If the note is quarantined, makes its release append it again, and returns true. */
   boolean withholdIfQuarantined(StoredRecord stored) {
+    return withholdIfQuarantined(stored, Withholding.QUARANTINED_LATER);
+  }
+
+  private boolean withholdIfQuarantined(StoredRecord stored, Withholding withholding) {
     boolean quarantined = stored.record.isNote() && resolver.isQuarantined(stored.record);
     if (quarantined) {
-      stored.setWithholding(Withholding.QUARANTINED);
+      stored.setWithholding(withholding);
     }
     return quarantined;
   }
@@ -143,13 +177,11 @@ final class RecordWriter {
     saveIndexed(stored);
   }
 
-  /** Returns whether the facts of {@code retracted} lacked the retraction with {@code id}. */
-  private static boolean addRetraction(StoredRecord retracted, long id, InboxRecord retraction) {
-    Facts previous = retracted.record.facts();
-    retracted.record =
-        retracted.record.withFacts(
-            previous.withVersion(Fact.RETRACTED_BY, id, retraction.stream().senderIncarnation()));
-    return !retracted.record.facts().equals(previous);
+  /** Returns whether {@code stored} lacked the fact. */
+  private static boolean addFact(StoredRecord stored, Fact fact, long subject, long version) {
+    Facts previous = stored.record.facts();
+    stored.record = stored.record.withFacts(previous.withVersion(fact, subject, version));
+    return !stored.record.facts().equals(previous);
   }
 
   private void addPosition(StoredRecord stored) {
@@ -193,7 +225,7 @@ final class RecordWriter {
 
   private void refreshRecord(StoredRecord stored) {
     StoredRecord.Position latest = stored.getLatest();
-    boolean withheld = latest.withholding() == Withholding.QUARANTINED;
+    boolean withheld = latest.withholding().isQuarantine();
     if (stored.record.isNote() && withheld && !resolver.isQuarantined(stored.record)) {
       appendAgain(stored);
       records.saveRecord(stored);
@@ -205,14 +237,14 @@ final class RecordWriter {
     }
     long index = stored.getLatest().index();
     updateSummary(index, computeSummary(stored, index));
-    feed.appendChange(index);
+    reportChange(stored);
   }
 
   private void updateSummary(long index, int summary) {
     boolean wasListed = summaries.isListed(index);
     summaries.updateSummary(index, summary);
     if (wasListed && !summaries.isListed(index)) {
-      searchIndex.removeDigest(index);
+      searchIndex.removeEntry(index);
     }
   }
 

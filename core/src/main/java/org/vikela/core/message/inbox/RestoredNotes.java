@@ -1,6 +1,7 @@
 package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.message.note.SendOrder;
 import org.vikela.core.platform.StoreKey;
 
 /**
@@ -64,9 +66,14 @@ final class RestoredNotes {
     return !isEmpty() && notes.containsKey(createKey(key));
   }
 
-  /** Returns a new list of the notes, grouped by source and in sequence order. */
+  /** Returns a new list of the notes, each sender's in send order. */
   List<ArrivedNote> listNotes() {
-    return new ArrayList<>(notes.values());
+    List<ArrivedNote> sorted = new ArrayList<>(notes.values());
+    // Keys are in order of epoch, which is random.
+    sorted.sort(
+        Comparator.<ArrivedNote>comparingInt(note -> note.header().stream().sender())
+            .thenComparing(note -> SendOrder.of(note.header())));
+    return sorted;
   }
 
   /** Adds {@code note}, whose content is saved, with this fence as its {@code arrivedMicros}. */

@@ -2,9 +2,11 @@ package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.NameStamps;
 import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.StreamId;
@@ -22,9 +24,9 @@ public final class SenderNames {
    */
   public static Facts addEntry(
       Facts facts, Membership membership, StreamId stream, @Nullable NoteEnvelope envelope) {
-    if (envelope != null && envelope.senderVersion() != 0) {
+    if (envelope != null && envelope.senderStamp() != 0) {
       return facts.withVersion(
-          Fact.SENDER_ENTRY, Facts.NO_SUBJECT, VERSION_LIMIT + envelope.senderVersion());
+          Fact.SENDER_ENTRY, Facts.NO_SUBJECT, VERSION_LIMIT + envelope.senderStamp());
     }
     Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
     return handset == null
@@ -33,33 +35,34 @@ public final class SenderNames {
   }
 
   /**
-   * Returns the present roster entry of {@code sender}, with its name at {@code version} unless
-   * that is 0.
+   * Returns the present roster entry of {@code sender}, with the name and village of {@code stamp}
+   * unless that is 0. See {@link NameStamps}.
    */
-  public static Member describeSender(Membership membership, int sender, long version) {
+  public static Member describeSender(Membership membership, int sender, long stamp) {
     Member present = Correspondents.describeMember(membership, sender);
-    return version == 0 || version >= present.version()
+    return stamp == 0
         ? present
-        : rename(present, membership.findMemberAt(sender, (int) version));
+        : rename(present, new NameStamps(membership.getRoster()).findMember(sender, stamp));
+  }
+
+  /** Returns whether the note itself stated its sender's entry, as none of release 0.5.0 does. */
+  public static boolean isEntryStated(Facts facts) {
+    return facts.getVersion(Fact.SENDER_ENTRY) > VERSION_LIMIT;
   }
 
   static Member describeSender(Membership membership, InboxRecord record) {
-    long version = Math.abs(record.facts().getVersion(Fact.SENDER_ENTRY) - VERSION_LIMIT);
-    return describeSender(membership, record.stream().sender(), version);
+    long stamp = Math.abs(record.facts().getVersion(Fact.SENDER_ENTRY) - VERSION_LIMIT);
+    return describeSender(membership, record.stream().sender(), stamp);
   }
 
   /** Returns every result of {@link #describeSender} for the records of {@code sender}. */
   static List<Member> listDescriptions(Membership membership, int sender) {
     Member present = Correspondents.describeMember(membership, sender);
     List<Member> descriptions = new ArrayList<>(List.of(present));
-    for (Member later = present; ; ) {
-      Member earlier = membership.findMemberAt(sender, later.version() - 1);
-      if (earlier == null || earlier.version() >= later.version()) {
-        return descriptions;
-      }
+    for (Member earlier : new NameStamps(membership.getRoster()).listResults(sender)) {
       descriptions.add(rename(present, earlier));
-      later = earlier;
     }
+    return descriptions.stream().distinct().collect(Collectors.toList());
   }
 
   private static Member rename(Member present, @Nullable Member earlier) {

@@ -71,8 +71,7 @@ public final class SharedEntries implements SharedItems {
 
   /** Returns whether this member has deleted the note with {@code messageId} only for herself. */
   public boolean isNoteDeletedOnlyLocally(long messageId) {
-    StoredRecord stored = findFacilityRecord(messageId);
-    return stored != null && stored.isUnshared();
+    return log.isDeletedOnlyLocally(messageId);
   }
 
   /** Returns whether the note with {@code messageId} is past half of its lifetime. */

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.NameStamps;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.note.Correspondents;
@@ -14,8 +15,8 @@ import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Reports each sender in the inbox whose handsets' standing has changed, also while the device was
- * stopped. It stores what it last reported, and no status depends on that.
+ * Reports each sender in the inbox whose handsets' standing or whose names have changed, also while
+ * the device was stopped. It stores what it last reported, and no status depends on that.
  */
 final class StandingWatcher {
   private static final byte[] ALL_ENROLLED = {};
@@ -71,6 +72,7 @@ final class StandingWatcher {
         standings.writeVarint(generation).writeBoolean(suspect);
       }
     }
-    return standings.toByteArray();
+    long nameDigest = new NameStamps(membership.getRoster()).computeDigest(sender);
+    return (nameDigest == 0 ? standings : standings.writeLong(nameDigest)).toByteArray();
   }
 }

@@ -26,8 +26,15 @@ public final class StoredRecord {
   /** Why a client's cursor may have passed a position without its note. The ordinal is stored. */
   public enum Withholding {
     NONE,
+    /** The position has never been a message. */
     QUARANTINED,
-    DAMAGED
+    DAMAGED,
+    /** The position was a message before its quarantine, so another client may have its note. */
+    QUARANTINED_LATER;
+
+    boolean isQuarantine() {
+      return this == QUARANTINED || this == QUARANTINED_LATER;
+    }
   }
 
   /** An index of the inbox, which this device appended in {@code incarnation} and {@code epoch}. */

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.kernel.Epochs;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Transaction;
@@ -33,7 +34,7 @@ final class StreamAppender {
   private final Kernel kernel;
   private final Transaction transaction;
   private final TieredTable cursors;
-  private final int selfIndex;
+  private final OwnIndexes ownIndexes;
   private final InboxLog log;
   private final HeldBackNotes heldBack;
   private final FacilityNotes facilityNotes;
@@ -42,12 +43,12 @@ final class StreamAppender {
 
   StreamAppender(
       Kernel kernel,
-      int selfIndex,
+      OwnIndexes ownIndexes,
       InboxLog log,
       HeldBackNotes heldBack,
       Consumer<ArrivedNote> appendListener) {
     this.kernel = kernel;
-    this.selfIndex = selfIndex;
+    this.ownIndexes = ownIndexes;
     this.log = log;
     this.heldBack = heldBack;
     this.appendListener = appendListener;
@@ -71,7 +72,7 @@ final class StreamAppender {
   }
 
   boolean isForFacility(StreamId stream) {
-    return stream.destination() != selfIndex;
+    return !ownIndexes.contains(stream.destination());
   }
 
   long readCursor(EpochStream source, long firstSequence) {

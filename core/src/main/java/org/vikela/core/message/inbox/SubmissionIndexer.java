@@ -105,7 +105,7 @@ public final class SubmissionIndexer {
 
   private void changeUseCount(StoredRecord stored, OdkHeader header, int difference) {
     int destination = stored.record.stream().destination();
-    if (destination != log.getResolver().selfIndex()) {
+    if (!log.getResolver().ownIndexes().contains(destination)) {
       forms.changeUseCount(destination, header.contentKey(), difference);
     }
   }

@@ -38,6 +38,7 @@ public final class Incarnations {
 
   private final Kernel kernel;
   private final Membership membership;
+  private final FacilityHistory facilityHistory;
   private final Map<Integer, Announcement> announcements = new LinkedHashMap<>();
 
   /** The age clock when each announcement arrived, minus the age of its fence. */
@@ -51,6 +52,7 @@ public final class Incarnations {
   public Incarnations(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     this.membership = membership;
+    facilityHistory = new FacilityHistory(membership);
     kernel
         .getTransaction()
         .getCommitted()
@@ -77,8 +79,10 @@ public final class Incarnations {
       return kernel.getIncarnation();
     }
     Announcement announcement = announcements.get(member.index());
-    return Math.max(
-        member.getFirstIncarnation(), announcement == null ? 0 : announcement.incarnation());
+    // The announcement of a later handset outlives that handset's entry if a cut voids it.
+    return announcement == null || isVoid(member, announcement.incarnation())
+        ? member.getFirstIncarnation()
+        : Math.max(member.getFirstIncarnation(), announcement.incarnation());
   }
 
   public Announcement getOwnAnnouncement() {
@@ -127,7 +131,8 @@ public final class Incarnations {
 
   /**
    * Returns whether {@code holder} has been fenced, replaced, retired, revoked or removed from
-   * {@code facility}. A member that this device's roster lacks is not lost.
+   * {@code facility}, even if she was readmitted. A member that this device's roster lacks is not
+   * lost.
    */
   public boolean isLost(Holder holder, int facility) {
     Member member = membership.findMember(holder.deviceIndex());
@@ -135,8 +140,12 @@ public final class Incarnations {
         && (member.revoked()
             || getIncarnation(member) > holder.incarnation()
             || membership.getStanding(member.index(), holder.incarnation()) == Standing.REVOKED
-            || (!membership.isRecipient(member.index(), facility)
-                && membership.getRoster().wasMemberSince(member.index(), facility, 0)));
+            || facilityHistory.wasRemoved(holder, facility));
+  }
+
+  /** Returns the present disk of {@code member}, in her present membership of {@code facility}. */
+  public Holder getHolder(Member member, int facility) {
+    return facilityHistory.getHolder(facility, member.index(), getIncarnation(member));
   }
 
   /**
@@ -249,18 +258,27 @@ public final class Incarnations {
   /** Returns why this device can deliver no note of {@code stream} any more, or null if it may. */
   public @Nullable UndeliverableReason findUndeliverableReason(StreamId stream) {
     Member destination = membership.findMember(stream.destination());
-    if (stream.sender() == membership.getSelf().index() && membership.isWithdrawn()) {
+    if (membership.getOwnIndexes().contains(stream.sender())
+        && (stream.sender() != membership.getSelf().index() || membership.isWithdrawn())) {
       return UndeliverableReason.SENDER_REVOKED;
     } else if (destination == null) {
       return null;
     } else if (destination.revoked()) {
       return UndeliverableReason.DESTINATION_REVOKED;
-    } else if (isReplaced(destination, stream.destinationIncarnation())) {
+    } else if (isReplaced(destination, stream.destinationIncarnation())
+        || isVoid(destination, stream.destinationIncarnation())) {
       return UndeliverableReason.DESTINATION_REPLACED;
     }
     return stream.destinationIncarnation() < getIncarnation(destination)
         ? UndeliverableReason.DESTINATION_RESET
         : null;
+  }
+
+  /** Returns whether a cut has voided the replacement handset that had {@code incarnation}. */
+  public boolean isVoid(Member member, long incarnation) {
+    long generation = Member.getGenerationOf(incarnation);
+    return generation > member.generation()
+        && membership.getRoster().getStanding(member.index(), generation) == Standing.REVOKED;
   }
 
   private static boolean isReplaced(Member member, long incarnation) {

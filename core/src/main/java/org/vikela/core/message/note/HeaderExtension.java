@@ -20,6 +20,7 @@ public record HeaderExtension(byte[] fields) {
   private static final int EARLIER_EPOCH_TAG = 1;
   private static final int OMITTED_EPOCH_TAG = 11;
   private static final int FRAGMENT_TAG = 16;
+  private static final int STATUS_TAG = 20;
 
   public static HeaderExtension ofEarlierEpochs(List<Predecessors> earlierEpochs) {
     return NONE.addEpochs(EARLIER_EPOCH_TAG, earlierEpochs);
@@ -35,6 +36,15 @@ public record HeaderExtension(byte[] fields) {
     return new HeaderExtension(new FieldWriter().writeBoolean(FRAGMENT_TAG, true).toByteArray());
   }
 
+  /** Marks a status, and marks it as a fragment too, which release 0.5.0 carries in no stream. */
+  public static HeaderExtension ofStatus() {
+    return new HeaderExtension(
+        new FieldWriter()
+            .writeBoolean(FRAGMENT_TAG, true)
+            .writeBoolean(STATUS_TAG, true)
+            .toByteArray());
+  }
+
   public static HeaderExtension read(ByteReader reader) {
     int length = reader.readBounded(MAX_BYTES);
     return length == 0 ? NONE : new HeaderExtension(reader.readRaw(length));
@@ -42,6 +52,10 @@ public record HeaderExtension(byte[] fields) {
 
   boolean marksFragment() {
     return !isEmpty() && new FieldReader(fields).hasField(FRAGMENT_TAG);
+  }
+
+  boolean marksStatus() {
+    return marksFragment() && new FieldReader(fields).hasField(STATUS_TAG);
   }
 
   public boolean isEmpty() {

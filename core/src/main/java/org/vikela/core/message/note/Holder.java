@@ -13,16 +13,26 @@ import org.vikela.core.wire.FieldWriter;
 /**
  * The disk that a facility's receipt names: that of the member with {@code deviceIndex}, in {@code
  * incarnation}. It is not signed, so it decides warnings and rerouting, and never a deletion.
+ *
+ * @param joinedGeneration the generation of the facility's key when the member last joined. Each
+ *     removal rotates that key, so this tells her membership from one after a readmission.
  */
-public record Holder(int deviceIndex, long incarnation) {
+public record Holder(int deviceIndex, long incarnation, int joinedGeneration) {
   private static final int HOLDERS_TAG = 1;
 
+  public Holder(int deviceIndex, long incarnation) {
+    this(deviceIndex, incarnation, 0);
+  }
+
   public static Holder read(ByteReader reader) {
-    return new Holder(reader.readBounded(Member.MAX_VERSION), reader.readVarint());
+    return new Holder(
+        reader.readBounded(Member.MAX_VERSION),
+        reader.readVarint(),
+        reader.readBounded(Member.MAX_VERSION));
   }
 
   public ByteWriter write(ByteWriter writer) {
-    return writer.writeVarint(deviceIndex).writeVarint(incarnation);
+    return writer.writeVarint(deviceIndex).writeVarint(incarnation).writeVarint(joinedGeneration);
   }
 
   /**

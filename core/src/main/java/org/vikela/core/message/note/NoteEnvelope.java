@@ -3,11 +3,12 @@ package org.vikela.core.message.note;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
+import org.vikela.core.identity.NameStamps;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Onward;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -25,7 +26,7 @@ import org.vikela.core.wire.MalformedDataException;
  * @param messageId the note's id in the API if it was sealed again, and otherwise null
  * @param requestDigest identifies a request with an idempotency key, which a restored sender
  *     forgets
- * @param senderVersion the version of its sender's roster entry then, or 0 if that is not stated
+ * @param senderStamp its sender's name and village as in {@link NameStamps}, or 0 if not stated
  * @param fragment set, with no {@code content}, if the sealed note is a part of an attachment
  */
 public record NoteEnvelope(
@@ -33,7 +34,7 @@ public record NoteEnvelope(
     long sentWallMillis,
     @Nullable Long messageId,
     @Nullable Long requestDigest,
-    int senderVersion,
+    long senderStamp,
     @Nullable Fragment fragment) {
   public static final long UNKNOWN_TIME = 0;
 
@@ -58,7 +59,10 @@ public record NoteEnvelope(
   private static final int AUTHOR_TAG = 13;
   private static final int RETRACTION_TAG = 14;
   private static final int CORRECTED_ID_TAG = 15;
-  private static final int SENDER_VERSION_TAG = 16;
+  private static final int SENDER_STAMP_TAG = 16;
+  private static final int STATUS_TAG = 20;
+  private static final int ONWARD_TAG = 21;
+  private static final int GRANT_TAG = 22;
 
   /** The end of the year 9999. */
   private static final long MAX_SENT_SECONDS = 253_402_300_799L;
@@ -76,12 +80,44 @@ public record NoteEnvelope(
       long sentWallMillis,
       @Nullable Long messageId,
       @Nullable Long requestDigest,
-      int senderVersion) {
-    this(content, sentWallMillis, messageId, requestDigest, senderVersion, null);
+      long senderStamp) {
+    this(content, sentWallMillis, messageId, requestDigest, senderStamp, null);
   }
 
   public static NoteEnvelope ofFragment(Fragment fragment) {
     return new NoteEnvelope(null, UNKNOWN_TIME, null, null, 0, fragment);
+  }
+
+  /** Returns an envelope with the encoded {@code facts} about the note with {@code messageId}. */
+  public static byte[] encodeStatus(long messageId, byte[] facts) {
+    byte[] envelope = new NoteEnvelope(null, UNKNOWN_TIME, messageId, null).encode();
+    return new FieldWriter(new ByteWriter().writeRaw(envelope))
+        .writeBytes(STATUS_TAG, facts)
+        .toByteArray();
+  }
+
+  /** Adds the {@link Onward#grant} of the note that a result of {@link #encodeStatus} is about. */
+  public static byte[] addGrant(byte[] envelope, byte[] grant) {
+    return new FieldWriter(new ByteWriter().writeRaw(envelope))
+        .writeBytes(GRANT_TAG, grant)
+        .toByteArray();
+  }
+
+  /** Returns the facts in a result of {@link #encodeStatus}. */
+  public static ByteReader readStatus(byte[] envelope) {
+    return readStatusFields(envelope).getSection(STATUS_TAG);
+  }
+
+  /** Returns the argument of {@link #addGrant}, or no bytes. */
+  public static byte[] readGrant(byte[] envelope) {
+    FieldReader fields = readStatusFields(envelope);
+    return fields.hasField(GRANT_TAG) ? fields.getBytes(GRANT_TAG) : new byte[0];
+  }
+
+  private static FieldReader readStatusFields(byte[] envelope) {
+    ByteReader reader = new ByteReader(envelope);
+    reader.readString();
+    return new FieldReader(reader);
   }
 
   public static NoteEnvelope decode(ByteReader reader) {
@@ -100,7 +136,7 @@ public record NoteEnvelope(
             Math.min(MAX_SENT_SECONDS, fields.getVarint(SENT_SECONDS_TAG, UNKNOWN_TIME))),
         fields.findLong(MESSAGE_ID_TAG),
         fields.findLong(REQUEST_DIGEST_TAG),
-        (int) Math.min(Member.MAX_VERSION, fields.getVarint(SENDER_VERSION_TAG, 0)),
+        Math.min(NameStamps.MAX_STAMP, fields.getVarint(SENDER_STAMP_TAG, 0)),
         fields.hasField(FRAGMENT_TAG) ? Fragment.decode(fields.getFields(FRAGMENT_TAG)) : null);
   }
 
@@ -111,7 +147,7 @@ public record NoteEnvelope(
     }
     fields.writeOptionalLong(MESSAGE_ID_TAG, messageId);
     fields.writeOptionalLong(REQUEST_DIGEST_TAG, requestDigest);
-    fields.writeNonZero(SENDER_VERSION_TAG, senderVersion);
+    fields.writeNonZero(SENDER_STAMP_TAG, senderStamp);
     if (fragment != null) {
       fields.writeFields(FRAGMENT_TAG, fragment.encode());
     }
@@ -129,6 +165,9 @@ public record NoteEnvelope(
       content
           .attachments()
           .forEach(attachment -> fields.writeFields(ATTACHMENT_TAG, attachment.encode()));
+      if (content.onward() != null) {
+        fields.writeFields(ONWARD_TAG, content.onward().encode());
+      }
       fields.writeBytes(BODY_TAG, content.body());
     }
     return fields.toByteArray();
@@ -148,7 +187,10 @@ public record NoteEnvelope(
         fields.getBoolean(RETRACTION_TAG) && fields.hasField(IN_REPLY_TO_TAG),
         fields.listLongs(CORRECTED_ID_TAG).stream()
             .limit(NoteContent.MAX_CORRECTED_IDS)
-            .collect(Collectors.toList()));
+            .collect(Collectors.toList()),
+        fields.hasField(ONWARD_TAG) && fields.hasField(IN_REPLY_TO_TAG)
+            ? Onward.decode(fields.getFields(ONWARD_TAG))
+            : null);
   }
 
   private static String requireContentType(String contentType) {

@@ -82,9 +82,22 @@ public record NoteHeader(
     return ttlSeconds + EXPIRY_MARGIN_SECONDS;
   }
 
-  /** Returns whether the note holds a {@link Fragment}, whose index is then its sequence. */
+  /**
+   * Returns whether the note is in no stream. It holds a status, or a {@link Fragment} whose index
+   * is its sequence.
+   */
   public boolean isFragment() {
     return extension.marksFragment();
+  }
+
+  /** Returns whether the note holds the status of a note that went the other way. */
+  public boolean isStatus() {
+    return extension.marksStatus();
+  }
+
+  /** Returns whether the note holds a {@link Fragment}. */
+  public boolean isAttachment() {
+    return isFragment() && !isStatus();
   }
 
   public EpochStream getSource() {

@@ -9,13 +9,13 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * The sender's signature of a facility note's header, receipt and envelope. Any holder of the
- * facility's key could forge HPKE's authentication. It is the envelope's last field, so it stays
- * with a note that one member copies to another.
+ * The sender's signature of a facility note's or a status's header, receipt and envelope. Any
+ * holder of the facility's key could forge HPKE's authentication. It is the envelope's last field,
+ * so it stays with a note that one member copies to another.
  */
 public final class NoteSignature {
   /** The size of the field, with its key and length. */
-  static final int FIELD_BYTES = 2 + PublicKeys.SIGNATURE_BYTES;
+  public static final int FIELD_BYTES = 2 + PublicKeys.SIGNATURE_BYTES;
 
   private static final int SIGNATURE_TAG = 31;
   private static final String PURPOSE = "vikela facility note";

@@ -22,7 +22,7 @@ import org.vikela.core.message.note.SendOrder;
 /**
  * States that notes have expired sooner than a sealed successor says, as after a proven outage. The
  * notice is a placeholder with no token, which accompanies the successors
- * (journal/urgent-note-waits-for-proved-expiry.md).
+ * (journal/bugs/urgent-note-waits-for-proved-expiry.md).
  */
 final class ExpiryNotices {
   /** A bound is rounded up, and its origin is rounded down. */

@@ -1,6 +1,7 @@
 package org.vikela.core.message.outbox;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -71,7 +72,7 @@ public final class FacilityOutbox {
             transaction, MessageTables.REPLICATION, MessageTables.PACKED_REPLICATION);
     holders = new HolderLog(transaction);
     warnings = new LossWarnings(membership, incarnations, holders, sentAttachments);
-    warnedNotes = new WarnedNotes(log, this, sentAttachments);
+    warnedNotes = new WarnedNotes(log, this);
     membership.addListener(member -> warnedNotes.markAllUnsettled());
     pending.setRetentionFilter(this::isRetainable);
     sentAttachments.setFacilityNoteFilter(this::isFacilityNote);
@@ -177,14 +178,21 @@ public final class FacilityOutbox {
 
   /** Discards the retained copies for {@code destination} whose notes are retracted. */
   public void discardRetractedCopies(int destination) {
-    for (Copy copy : new ArrayList<>(buffer.getCopies(destination))) {
+    discardUnretainable(buffer.getCopies(destination));
+  }
+
+  private void discardUnretainable(Collection<Copy> copies) {
+    for (Copy copy : new ArrayList<>(copies)) {
       if (copy.isRetained() && !isRetainable(copy)) {
         pending.discardCopy(copy.getHash());
       }
     }
   }
 
-  /** A retracted note must not arrive after its retraction has expired. */
+  /**
+   * A retracted note must not arrive after its retraction has expired, and a confirmed one takes no
+   * more receipts.
+   */
   private boolean isRetainable(Copy copy) {
     if (membership.findFacility(copy.getDestination()) == null
         || !copy.mayHaveLeft()
@@ -193,7 +201,9 @@ public final class FacilityOutbox {
     }
     SentFragment form = copy.isFragment() ? sentAttachments.findSealedForm(copy.getHash()) : null;
     SentNote note = form == null ? log.findByHash(copy.getHash()) : log.findById(form.messageId());
-    return note != null && note.marks().retractionId() == null;
+    return note != null
+        && note.marks().retractionId() == null
+        && findReplication(log.toEntry(note)) != Replication.CONFIRMED;
   }
 
   /** Records whether retention, and no person, has deleted the note with {@code index}. */
@@ -244,6 +254,7 @@ public final class FacilityOutbox {
     if (copy != null && copy.getDestination() == facility) {
       pending.discardCopy(hash);
     }
+    discardUnretainable(buffer.getOwnFragments(facility));
   }
 
   /**
@@ -297,6 +308,7 @@ public final class FacilityOutbox {
         pending.discardCopy(fragment.getHash());
       }
     }
+    discardUnretainable(buffer.getOwnFragments(facility));
   }
 
   /** The first receipt of such a fragment would make its note unconfirmed again. */
@@ -385,12 +397,16 @@ public final class FacilityOutbox {
 
   /** No loss is known since {@code note} was saved, so a present disk issued its receipt. */
   private void presumeHolders(SentNote note) {
-    for (int index : membership.listRecipients(note.header().stream().destination())) {
+    int facility = note.header().stream().destination();
+    for (int index : membership.listRecipients(facility)) {
       Member member = membership.findMember(index);
       if (member != null) {
-        long incarnation =
-            Math.max(incarnations.getIncarnation(member), holders.getIncarnation(index));
-        addClaim(note, new Claim(Part.PRESUMED_TEXT, new Holder(index, incarnation)));
+        Holder known = incarnations.getHolder(member, facility);
+        long incarnation = Math.max(known.incarnation(), holders.getIncarnation(index));
+        addClaim(
+            note,
+            new Claim(
+                Part.PRESUMED_TEXT, new Holder(index, incarnation, known.joinedGeneration())));
       }
     }
   }

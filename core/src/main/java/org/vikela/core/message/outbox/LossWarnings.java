@@ -1,10 +1,7 @@
 package org.vikela.core.message.outbox;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxEntry;
@@ -59,12 +56,13 @@ record LossWarnings(
 
   /**
    * Returns whether a member may have been fenced, removed, revoked or replaced since {@code note}
-   * was saved. Each of the last three rotates the facility's key.
+   * was saved.
    */
   boolean mayHaveLostMemberSince(SentNote note) {
     int facility = note.header().stream().destination();
-    Member earlier = membership.findMemberAt(facility, note.submission().destinationVersion());
-    return getKeyGeneration(earlier) < getKeyGeneration(membership.findFacility(facility))
+    return membership
+            .getRoster()
+            .hasLostMemberSince(facility, note.submission().destinationVersion())
         || incarnations.mayHaveFencedMemberSince(facility, note.getSavedMicros());
   }
 
@@ -92,9 +90,5 @@ record LossWarnings(
     return Math.max(
         holders.getLastSavedMicros(holder, false),
         Math.min(holders.getLastSavedMicros(holder, true), incarnations.getEndMicros(holder)));
-  }
-
-  private static int getKeyGeneration(@Nullable Member entry) {
-    return Objects.requireNonNull(Objects.requireNonNull(entry).facility()).keyGeneration();
   }
 }

@@ -112,8 +112,11 @@ final class NoteResealer {
 
   /** The stream remembers an incarnation whose announcement has been forgotten. */
   EpochStream getSource(OutboundStream stream, Member destination) {
+    long remembered = stream.getDestinationIncarnation();
     long destinationIncarnation =
-        Math.max(stream.getDestinationIncarnation(), incarnations.getIncarnation(destination));
+        Math.max(
+            incarnations.isVoid(destination, remembered) ? 0 : remembered,
+            incarnations.getIncarnation(destination));
     return new EpochStream(
         new StreamId(
             membership.getSelf().index(),
@@ -284,7 +287,7 @@ final class NoteResealer {
             note.submission().savedWallMillis(),
             note.getMessageId(),
             first == null ? null : first.requestDigest(),
-            first == null ? 0 : first.senderVersion())
+            first == null ? 0 : first.senderStamp())
         .encode();
   }
 }

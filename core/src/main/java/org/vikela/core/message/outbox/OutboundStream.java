@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.function.LongUnaryOperator;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.OwnIndexes;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.OutboxState;
@@ -86,6 +87,23 @@ final class OutboundStream {
     } else if (note.state() == OutboxState.CANCELLED) {
       stream.cancelNote(note.header());
     }
+  }
+
+  /** Ends the streams that this device sent under a former index. */
+  static void deleteFormerStreams(Transaction transaction, OwnIndexes ownIndexes) {
+    if (ownIndexes.former().isEmpty()) {
+      return;
+    }
+    transaction
+        .getCommitted()
+        .scan(
+            MessageTables.OUTBOUND_STREAM,
+            (key, row) -> {
+              if (StreamId.read(new FieldReader(row).getSection(STREAM_TAG)).sender()
+                  != ownIndexes.current()) {
+                transaction.delete(MessageTables.OUTBOUND_STREAM, key);
+              }
+            });
   }
 
   /** Stores a stream that has had a note. */
@@ -170,7 +188,10 @@ final class OutboundStream {
 
   void appendNote(NoteHeader header, long savedMicros) {
     StreamId stream = header.stream();
-    if (stream.destinationIncarnation() < getDestinationIncarnation()) {
+    // A generation, unlike an incarnation, falls again if a cut voids a replacement.
+    if (stream.destinationIncarnation() < getDestinationIncarnation()
+        && Member.getGenerationOf(stream.destinationIncarnation())
+            == Member.getGenerationOf(getDestinationIncarnation())) {
       return;
     }
     ExpiryBounds expiries = ExpiryBounds.NONE;
@@ -320,7 +341,8 @@ final class OutboundStream {
 
   private boolean isContinuedBy(StreamId next) {
     StreamId last = getLastNotes().source().stream();
-    return last.destinationIncarnation() == next.destinationIncarnation()
+    return last.sender() == next.sender()
+        && last.destinationIncarnation() == next.destinationIncarnation()
         && Member.getGenerationOf(last.senderIncarnation())
             == Member.getGenerationOf(next.senderIncarnation());
   }

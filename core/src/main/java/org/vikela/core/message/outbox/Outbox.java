@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.NameStamps;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
@@ -57,6 +58,7 @@ public final class Outbox {
   private final AttachmentReaddresser attachmentReaddresser;
   private final NoteResealer resealer;
   private final FacilityOutbox facilities;
+  private final StatusSupport statusSupport;
 
   public Outbox(
       Kernel kernel,
@@ -72,6 +74,7 @@ public final class Outbox {
     transaction = kernel.getTransaction();
     log = new OutboxLog(kernel, membership, sentAttachments);
     pending = new PendingNotes(kernel, buffer, log);
+    statusSupport = new StatusSupport(kernel, log, pending);
     this.sentAttachments = sentAttachments;
     FragmentSealer sealer = new FragmentSealer(kernel, membership, log, pending, sentAttachments);
     attachmentReaddresser =
@@ -95,6 +98,7 @@ public final class Outbox {
             facilities,
             attachmentReaddresser);
     new OutboxRepair(kernel, buffer, log, pending).repairDamage(resealer::resealInPlace);
+    OutboundStream.deleteFormerStreams(transaction, membership.getOwnIndexes());
   }
 
   public OutboxLog getLog() {
@@ -103,6 +107,10 @@ public final class Outbox {
 
   public NoteCanceller getCanceller() {
     return new NoteCanceller(kernel, buffer, log, pending, attachmentSender, facilities, cipher);
+  }
+
+  public StatusSupport getStatusSupport() {
+    return statusSupport;
   }
 
   public FacilityOutbox getFacilities() {
@@ -126,6 +134,7 @@ public final class Outbox {
     if (earlier != null) {
       return repeatAnswer(request, earlier);
     }
+    RequestValidator.requireSameSenderIndex(request, log);
     Long inReplyTo = request.inReplyTo();
     Long rootId = inReplyTo == null ? null : rootFinder.applyAsLong(inReplyTo);
     Long resendOf = request.resendOf();
@@ -291,7 +300,7 @@ public final class Outbox {
                 clock.getReading().wallMillis(),
                 null,
                 chooseRequestDigest(request, completed.inReplyTo(), destination),
-                membership.getSelf().version())
+                new NameStamps(membership.getRoster()).createStamp(membership.getSelf()))
             .encode();
     SealedNote sealed =
         cipher.seal(
@@ -319,17 +328,12 @@ public final class Outbox {
             retracted.destination().enrolment().deviceId(), membership::findMember, membership);
   }
 
-  /** Returns the answer that the first request with {@code idempotencyKey} got. */
-  public @Nullable OutboxEntry findFirstAnswer(String idempotencyKey) {
-    SentNote note = log.findByIdempotencyKey(idempotencyKey);
-    return note == null ? null : log.toFirstAnswer(note);
-  }
-
   /** Reports delivery if {@code hash} is that of the receipt for a note of this outbox. */
   public void reportDelivered(ReceiptHash hash, @Nullable Holder holder) {
     if (holder != null) {
       facilities.recordHolder(hash, holder);
     }
+    statusSupport.notifyReceiptListeners(hash, holder);
     sentAttachments.reportDelivered(hash, facilities.isFragmentOfConfirmedNote(hash));
     SentNote note = log.findByHash(hash);
     // A destination that lacks cancellation issues a receipt for a placeholder.

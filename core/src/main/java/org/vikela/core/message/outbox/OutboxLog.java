@@ -21,7 +21,6 @@ import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
-import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.note.Correspondents;
@@ -47,17 +46,18 @@ public final class OutboxLog {
   private final Kernel kernel;
   private final Transaction transaction;
   private final Membership membership;
-  private final SentAttachments attachments;
+  private final OverdueRule overdueRule;
   private final TieredTable notes;
   private final TieredTable indexesById;
   private final TieredTable indexesByKey;
 
   private final List<BiConsumer<Long, OutboxState>> stateListeners = new ArrayList<>();
+
   private long entryCount;
 
   OutboxLog(Kernel kernel, Membership membership, SentAttachments attachments) {
     this.kernel = kernel;
-    this.attachments = attachments;
+    overdueRule = new OverdueRule(kernel, attachments);
     this.membership = membership;
     transaction = kernel.getTransaction();
     notes = TieredTable.forLog(transaction, MessageTables.OUTBOX, MessageTables.OUTBOX_TOMBSTONE);
@@ -82,9 +82,19 @@ public final class OutboxLog {
     stateListeners.add(listener);
   }
 
+  public OverdueRule getOverdueRule() {
+    return overdueRule;
+  }
+
   public @Nullable OutboxEntry findEntry(long messageId) {
     SentNote note = findById(messageId);
     return note == null ? null : toEntry(note);
+  }
+
+  /** Returns the answer that the first request with {@code idempotencyKey} got. */
+  public @Nullable OutboxEntry findFirstAnswer(String idempotencyKey) {
+    SentNote note = findByIdempotencyKey(idempotencyKey);
+    return note == null ? null : toFirstAnswer(note);
   }
 
   /** Returns entry {@code index} even if it is erased, unless damage destroyed it. */
@@ -164,6 +174,12 @@ public final class OutboxLog {
                 readSummary(note),
                 readRequestDigest(note))
             .encode());
+  }
+
+  /** Returns false if this device had another roster index when it sent the note. */
+  public boolean hasPresentSenderIndex(long messageId) {
+    SentNote note = findById(messageId);
+    return note == null || note.header().stream().sender() == membership.getSelf().index();
   }
 
   /** Returns whether the note with {@code messageId}, which may be erased, is a retraction. */
@@ -430,17 +446,6 @@ public final class OutboxLog {
   private OutboxEntry createEntry(SentNote note, long sequence) {
     NoteHeader header = note.header();
     Age age = kernel.getClock().getAgeSince(note.getSavedMicros());
-    boolean late =
-        age.estimateMicros() >= kernel.getPolicies().getValue(OVERDUE_SECONDS) * Micros.SECOND;
-    boolean overdue =
-        header.priority() == Priority.URGENT
-            && !note.submission().erased()
-            && note.state() != OutboxState.CANCELLED
-            && note.marks().retractionId() == null
-            && (note.state() == OutboxState.SAVED
-                ? late
-                : note.state() != OutboxState.DELIVERED
-                    || (late && attachments.hasUnconfirmedAnswers(note.getMessageId())));
     return new OutboxEntry(
         note.index(),
         note.getMessageId(),
@@ -454,7 +459,7 @@ public final class OutboxLog {
         age,
         note.state(),
         note.reason(),
-        overdue,
+        overdueRule.isOverdue(note, age),
         note.marks().dismissed(),
         note.marks().resentAs(),
         note.marks().retractionId(),

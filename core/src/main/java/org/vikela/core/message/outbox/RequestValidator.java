@@ -1,5 +1,6 @@
 package org.vikela.core.message.outbox;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,24 @@ final class RequestValidator {
               + NoteRequest.MAX_IDEMPOTENCY_KEY_LENGTH
               + " characters, got "
               + key.length());
+    }
+  }
+
+  /** A destination applies a retraction or correction only to a note from the same index. */
+  static void requireSameSenderIndex(NoteRequest request, OutboxLog log) {
+    Long resendOf = request.resendOf();
+    List<Long> ids = new ArrayList<>(request.correctedIds());
+    if (request.retraction()) {
+      ids.add(request.inReplyTo());
+    } else if (resendOf != null && log.isRetraction(resendOf)) {
+      ids.add(log.findInReplyTo(resendOf));
+    }
+    for (Long id : ids) {
+      if (id != null && !log.hasPresentSenderIndex(id)) {
+        throw new RequestRejectedException(
+            Reason.CONFLICT,
+            "this handset's number in the roster has changed since that note, so it cannot retract or correct it; send a new note that says so");
+      }
     }
   }
 
@@ -127,7 +146,7 @@ final class RequestValidator {
   static Member resolveDestination(
       String deviceId, Function<String, @Nullable Member> finder, Membership membership) {
     Member self = membership.getSelf();
-    if (self.revoked() || !self.equals(membership.findMember(self.index()))) {
+    if (membership.isWithdrawn()) {
       throw new RequestRejectedException(
           Reason.FORBIDDEN, "sender_revoked", "this handset has been revoked or replaced");
     }
@@ -139,6 +158,7 @@ final class RequestValidator {
     } else if (destination.index() == self.index()) {
       throw rejectDestination(deviceId, "", "is this device");
     }
+    membership.getIdClaims().requireUnambiguousId(deviceId);
     return destination;
   }
 

@@ -7,21 +7,18 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
-import org.vikela.core.message.attachment.SentAttachments;
 
 /** Lists the sent notes that are overdue, or whose loss is suspected. */
 public final class WarnedNotes {
   private final OutboxLog log;
   private final FacilityOutbox facilities;
-  private final SentAttachments attachments;
 
   /** The indexes of notes that get no urgent warning unless a holder is lost. */
   private final BitSet settledIndexes = new BitSet(0);
 
-  WarnedNotes(OutboxLog log, FacilityOutbox facilities, SentAttachments attachments) {
+  WarnedNotes(OutboxLog log, FacilityOutbox facilities) {
     this.log = log;
     this.facilities = facilities;
-    this.attachments = attachments;
   }
 
   /**
@@ -58,7 +55,7 @@ public final class WarnedNotes {
     settledIndexes.clear();
   }
 
-  void markUnsettled(long index) {
+  public void markUnsettled(long index) {
     settledIndexes.clear((int) index);
   }
 
@@ -69,7 +66,7 @@ public final class WarnedNotes {
   private boolean isFinal(OutboxEntry entry) {
     Replication replication = facilities.findReplication(entry);
     return entry.state() == OutboxState.DELIVERED
-        && !attachments.hasUnconfirmedAnswers(entry.messageId())
+        && !log.getOverdueRule().isUnfinished(entry.index(), entry.messageId())
         && replication != Replication.PENDING
         && replication != Replication.UNCONFIRMED;
   }

@@ -1,7 +1,10 @@
 package org.vikela.core.message.relay;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,6 +23,7 @@ import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.GracePeriod;
+import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteHeader;
@@ -92,10 +96,11 @@ public final class NoteIntake {
       return answerFragmentOffer(messageId, completions, secondReceiptConsumer);
     }
     if (relay.shared().entries().needsRepair(messageId)) {
-      relay.receipts().issueReceipt(delivery.header(), delivery.receipt(), null);
+      relay.receipts().issueReceipt(delivery.header(), delivery.receipt(), false);
       return createDirectReply(messageId, null);
     }
-    relay.receipts().issueReceipt(delivery.header(), delivery.receipt());
+    boolean isHolder = relay.shared().entries().hasSharedNote(messageId);
+    relay.receipts().issueReceipt(delivery.header(), delivery.receipt(), isHolder);
     if (delivery.replicated()) {
       secondReceiptConsumer.accept(
           relay.secondReceipts().issueReceipt(delivery.header(), delivery.receipt()));
@@ -155,8 +160,13 @@ public final class NoteIntake {
             .ifPresent(secondReceiptConsumer);
       }
     }
-    return createDirectReply(sealedId, relay.shared().fragments().findReceipt(sealedId))
-        .withHolder(relay.receipts().getOwnHolder());
+    Reply reply = createDirectReply(sealedId, relay.shared().fragments().findReceipt(sealedId));
+    // An offer does not name its facility, and an earlier membership would count as lost.
+    return membership.listFacilities(selfIndex).stream()
+        .map(facility -> relay.receipts().getOwnHolder(facility.index()))
+        .max(Comparator.comparingInt(Holder::joinedGeneration))
+        .map(reply::withHolder)
+        .orElse(reply);
   }
 
   private Reply createDirectReply(long messageId, @Nullable Rumor receipt) {
@@ -226,6 +236,19 @@ public final class NoteIntake {
     return Reply.ACCEPTED;
   }
 
+  /** Runs {@code receiver} once those of {@code notes} that are for the inbox are decrypted. */
+  public void runWithOpenedNotes(List<SealedNote> notes, Runnable receiver) {
+    Map<SealedNote, Member> sendersByNote = new LinkedHashMap<>();
+    for (SealedNote note : notes) {
+      StreamId stream = note.header().stream();
+      if (isForThisDevice(stream) && !note.header().isFragment() && !note.header().isStatus()) {
+        Optional.ofNullable(membership.findHandset(stream.sender(), stream.senderIncarnation()))
+            .ifPresent(sender -> sendersByNote.put(note, sender));
+      }
+    }
+    relay.inbox().getCipher().runWithOpenedNotes(sendersByNote, receiver);
+  }
+
   /** Keeps {@code placeholder} for its successors, and applies it if they are for this device. */
   public void receivePlaceholder(Placeholder placeholder) {
     StreamId stream = placeholder.note().header().stream();
@@ -245,6 +268,13 @@ public final class NoteIntake {
     if (sender != null && isForThisDevice(stream) && canAppendFrom(stream)) {
       relay.inbox().accept(placeholder, sender, Age.ZERO, CopyHeld.NO_PEER);
     }
+  }
+
+  /** Returns whether this device has shown {@code note}, as its destination or as a member. */
+  public boolean hasReceived(SealedNote note) {
+    return note.header().stream().destination() == selfIndex
+        ? findReceipt(note.getMessageId()) != null
+        : relay.shared().entries().findDelivery(note.getMessageId()) != null;
   }
 
   public @Nullable Rumor findReceipt(long messageId) {
@@ -347,7 +377,9 @@ public final class NoteIntake {
     if (sender == null || !canAppendFrom(stream)) {
       return Reply.REFUSED;
     }
-    if (note.header().isFragment()) {
+    if (note.header().isStatus()) {
+      return deliverStatus(note, sender, sourceIndex);
+    } else if (note.header().isFragment()) {
       return deliverFragment(note, sender, sourceIndex);
     }
     buffer
@@ -403,6 +435,16 @@ public final class NoteIntake {
     return Reply.ofReceipt(receipt);
   }
 
+  private Reply deliverStatus(SealedNote note, Member sender, int sourceIndex) {
+    Consumer<byte[]> issuer =
+        receipt -> relay.receipts().issueReceipt(note.header(), receipt, false);
+    return switch (relay.statusReceiver().receiveStatus(note, sender, issuer)) {
+      case CONFIRMED -> answerDelivery(note, sourceIndex);
+      case UNUSABLE -> Reply.NOT_NEEDED;
+      case UNAUTHORIZED -> Reply.REFUSED;
+    };
+  }
+
   /** A fragment waits for nothing, so it needs no token and gets its receipt once it is stored. */
   private Reply deliverFragment(SealedNote note, Member sender, int sourceIndex) {
     if (kernel.getTransaction().getFreeBytes() < CopyBuffer.FRAGMENT_RESERVE_BYTES) {
@@ -415,7 +457,7 @@ public final class NoteIntake {
         || !relay.shared().fragments().storeFragment(note, fragment, plaintext.receipt())) {
       return Reply.NOT_NEEDED;
     }
-    relay.receipts().issueReceipt(note.header(), plaintext.receipt());
+    relay.receipts().issueReceipt(note.header(), plaintext.receipt(), true);
     issueSoleReceiptIfDue(note.header().stream(), fragment.messageId());
     return answerDelivery(note, sourceIndex);
   }

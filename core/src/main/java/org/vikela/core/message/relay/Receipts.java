@@ -256,17 +256,16 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   }
 
   @Override
-  public void issueReceipt(NoteHeader header, byte[] receipt) {
-    boolean forFacility = header.stream().destination() != selfIndex;
-    issueReceipt(header, receipt, forFacility ? getOwnHolder() : null);
-  }
-
-  Holder getOwnHolder() {
-    return new Holder(selfIndex, incarnations.getIncarnation(membership.getSelf()));
-  }
-
-  void issueReceipt(NoteHeader header, byte[] receipt, @Nullable Holder holder) {
+  public void issueReceipt(NoteHeader header, byte[] receipt, boolean isHolder) {
+    int destination = header.stream().destination();
     boolean urgent = header.priority() == Priority.URGENT;
+    // The holder of an urgent note also tells its sender that a status will follow.
+    Holder holder =
+        isHolder && (urgent || destination != selfIndex) ? getOwnHolder(destination) : null;
     acceptFromDestination(new Rumor(receipt, header.stream().sender(), urgent).setHolder(holder));
+  }
+
+  Holder getOwnHolder(int facility) {
+    return incarnations.getHolder(membership.getSelf(), facility);
   }
 }

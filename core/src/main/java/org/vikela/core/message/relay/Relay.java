@@ -26,6 +26,8 @@ import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.outbox.Outbox;
+import org.vikela.core.message.status.StatusReceiver;
+import org.vikela.core.message.status.StatusSender;
 
 /** A device's stored state about notes. It knows no protocol: sessions drain {@code changes}. */
 public record Relay(
@@ -42,19 +44,24 @@ public record Relay(
     PossessionProofs proofs,
     FacilityItems shared,
     ResetNotices notices,
+    CompressionNotices compression,
     AttachmentRequests attachmentRequests,
     RepairRequests repairs,
     CursorPublisher cursorPublisher,
     CursorCache cursorCache,
+    StatusSender statusSender,
+    StatusReceiver statusReceiver,
     ChangeQueue changes) {
   /** Loads everything but bodies from the store, and starts the periodic sweep. */
   public static Relay load(
       Kernel kernel, Membership membership, FormArchive forms, boolean priorityInherited) {
-    int selfIndex = membership.getSelf().index();
     ChangeQueue changes = new ChangeQueue();
-    CopyBuffer buffer = new CopyBuffer(kernel, selfIndex, priorityInherited, changes);
+    CopyBuffer buffer =
+        new CopyBuffer(kernel, membership.getOwnIndexes(), priorityInherited, changes);
     Incarnations incarnations = new Incarnations(kernel, membership);
-    NoteCipher cipher = new NoteCipher(kernel, membership);
+    CompressionNotices compression =
+        new CompressionNotices(kernel, membership, incarnations, changes);
+    NoteCipher cipher = new NoteCipher(kernel, membership, compression::isReadByAllRecipients);
     Attachments attachments = new Attachments(kernel, membership);
     Outbox outbox =
         new Outbox(kernel, membership, buffer, incarnations, cipher, attachments.getSent());
@@ -69,11 +76,11 @@ public record Relay(
     SharedEntries entries = new SharedEntries(membership, inbox, secondReceipts::issueReceipt);
     InboxLog inboxLog = inbox.getLog();
     ReceivedAttachments fragments =
-        new ReceivedAttachments(
-            kernel, membership, attachments, inboxLog::hasNote, entries::isNoteDeletedOnlyLocally);
+        createFragments(kernel, membership, attachments, inboxLog, entries);
+    inboxLog.addAppendListener(compression::issueNotice);
     attachments.setChangeListener(inboxLog::recordNoteChange);
     inboxLog.addAppendListener(note -> linkAttachments(note, fragments));
-    inboxLog.addDeletionListener(entry -> eraseNoteData(entry, selfIndex, outbox, attachments));
+    inboxLog.addDeletionListener(entry -> eraseNoteData(entry, membership, outbox, attachments));
     CompletionReceipts completions =
         new CompletionReceipts(kernel, membership, receipts, outbox.getFacilities(), changes);
     SharedFragments sharedFragments =
@@ -86,9 +93,9 @@ public record Relay(
                 kernel, membership, inboxLog, outbox.getLog(), attachments, fragments, changeLog),
             sharedFragments,
             InboxFeeds.load(kernel, membership, changeLog, inbox, forms));
-    ResetNotices notices = new ResetNotices(kernel, membership, incarnations, buffer, outbox);
-    AttachmentRequests requests =
-        new AttachmentRequests(kernel, membership, notices, outbox, changes);
+    ResetNotices notices =
+        new ResetNotices(kernel, membership, incarnations, buffer, outbox, changes);
+    StatusReceiver statuses = new StatusReceiver(kernel, membership, outbox, inboxLog.getOnward());
     Relay relay =
         new Relay(
             buffer,
@@ -113,10 +120,13 @@ public record Relay(
                 changes),
             shared,
             notices,
-            requests,
+            compression,
+            new AttachmentRequests(kernel, membership, notices, outbox, changes),
             new RepairRequests(kernel, membership, inbox, buffer, changes),
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
+            new StatusSender(kernel, membership, incarnations, outbox, inboxLog, statuses),
+            statuses,
             changes);
     relay.startTasks(kernel, membership, cipher);
     return relay;
@@ -124,19 +134,25 @@ public record Relay(
 
   private void startTasks(Kernel kernel, Membership membership, NoteCipher cipher) {
     inbox.getLog().addAppendListener(notices::announceFence);
+    inbox
+        .getLog()
+        .addChangeListener(
+            new CarriedCopyEraser(kernel.getTransaction(), membership, buffer, cipher)
+                ::eraseCopies);
+    notices.addFenceListener(statusSender::resendStatuses);
     if (kernel.isFencedAtBoot()) {
       requestAttachments(inbox.getLog()::hasNote);
     }
     if (kernel.getIncarnation() > membership.getSelf().getFirstIncarnation()) {
       // A restored sender may have lost a request, or the form that it sealed for this incarnation.
-      notices.setFenceListener(
+      notices.addFenceListener(
           fenced ->
               requestAttachments(
                   (sender, id) ->
                       sender == fenced
                           && inbox.getLog().hasNote(sender, id)
                           && isPending(sender, id)));
-      inbox.getLog().addAppendListener(note -> requestIfSenderFenced(note, membership));
+      inbox.getLog().addAppendListener(note -> requestIfFenced(note, kernel, membership));
     }
     new Sweeper(kernel, this, cipher).start();
   }
@@ -146,11 +162,16 @@ public record Relay(
         note.stream(), note.messageId(), note.content().attachments(), note.remainingMicros());
   }
 
-  private void requestIfSenderFenced(AppendedNote note, Membership membership) {
+  /**
+   * Requests the attachments of {@code note} if either end was fenced since it was sealed. A note
+   * that was held back at a fence is appended only after that boot's requests.
+   */
+  private void requestIfFenced(AppendedNote note, Kernel kernel, Membership membership) {
     Member sender = membership.findMember(note.stream().sender());
     if (sender != null
         && note.stream().destination() == membership.getSelf().index()
-        && note.stream().senderIncarnation() < incarnations.getIncarnation(sender)
+        && (note.stream().senderIncarnation() < incarnations.getIncarnation(sender)
+            || note.stream().destinationIncarnation() < kernel.getIncarnation())
         && isPending(sender.index(), note.messageId())) {
       attachmentRequests.issueRequest(
           new AttachmentRequest(sender.index(), note.messageId(), 0),
@@ -169,9 +190,25 @@ public record Relay(
     }
   }
 
+  private static ReceivedAttachments createFragments(
+      Kernel kernel,
+      Membership membership,
+      Attachments attachments,
+      InboxLog log,
+      SharedEntries entries) {
+    return new ReceivedAttachments(
+        kernel,
+        membership,
+        attachments,
+        log::hasNote,
+        log::hasTombstone,
+        entries::isNoteDeletedOnlyLocally);
+  }
+
   /** A member's note to her own facility is in both logs, and its data goes with the last entry. */
   private static void eraseNoteData(
-      InboxEntry entry, int selfIndex, Outbox outbox, Attachments attachments) {
+      InboxEntry entry, Membership membership, Outbox outbox, Attachments attachments) {
+    int selfIndex = membership.getSelf().index();
     long messageId = Objects.requireNonNull(entry.messageId());
     OutboxEntry sent =
         entry.sender().index() == selfIndex ? outbox.getLog().findEntry(messageId) : null;
@@ -185,6 +222,13 @@ public record Relay(
 
   public List<Topic> listTopics() {
     return List.of(
-        receipts, attachmentRequests, notices, repairs, completions, secondReceipts, proofs);
+        receipts,
+        attachmentRequests,
+        notices,
+        repairs,
+        completions,
+        secondReceipts,
+        proofs,
+        compression);
   }
 }

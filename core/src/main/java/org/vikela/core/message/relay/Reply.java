@@ -32,7 +32,7 @@ public record Reply(
   public static final Reply COVERED = of(Kind.COVERED);
   public static final Reply KEY_KNOWN = of(Kind.KEY_KNOWN);
   public static final Reply INCOMPLETE = of(Kind.INCOMPLETE);
-  static final Reply OVER_QUOTA = of(Kind.OVER_QUOTA);
+  public static final Reply OVER_QUOTA = of(Kind.OVER_QUOTA);
   public static final Reply ACCEPTED = of(Kind.ACCEPTED);
 
   /** The unassigned codes below that of {@code ACCEPTED} are read as {@code REFUSED}. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Hashes;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.NameStamps;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.message.api.InboxEntry;
@@ -98,7 +99,7 @@ record ReplyCopy(
                         reply.savedWallMillis(),
                         null,
                         null,
-                        membership.getSelf().version())
+                        new NameStamps(membership.getRoster()).createStamp(membership.getSelf()))
                     .encode())
             .toByteArray();
     long noteId = Objects.requireNonNull(note.messageId());
@@ -232,7 +233,7 @@ record ReplyCopy(
     }
     return new MemberReply(
         messageId,
-        SenderNames.describeSender(membership, sender, envelope.senderVersion()),
+        SenderNames.describeSender(membership, sender, envelope.senderStamp()),
         membership.getStanding(sender, fields.getVarint(INCARNATION_TAG)),
         Correspondents.describeMember(membership, readDestination()),
         fields.getBoolean(URGENT_TAG) ? Priority.URGENT : Priority.ROUTINE,

@@ -16,6 +16,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Timers;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.UndeliverableReason;
+import org.vikela.core.message.buffer.ChangeQueue;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.facility.SecondReceipt;
@@ -48,6 +49,7 @@ public final class ResetNotices implements Topic {
   private final Incarnations incarnations;
   private final CopyBuffer buffer;
   private final Outbox outbox;
+  private final ChangeQueue changes;
   private final DeviceClock clock;
   private final Transaction transaction;
   private final Timers.Timer purgeTimer;
@@ -58,12 +60,14 @@ public final class ResetNotices implements Topic {
       Membership membership,
       Incarnations incarnations,
       CopyBuffer buffer,
-      Outbox outbox) {
+      Outbox outbox,
+      ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RESET_NOTICE, MAX_NOTICES);
     this.membership = membership;
     this.incarnations = incarnations;
     this.buffer = buffer;
     this.outbox = outbox;
+    this.changes = changes;
     clock = kernel.getClock();
     transaction = kernel.getTransaction();
     purgeTimer = kernel.getTimers().createTimer(this::purgeUndeliverable);
@@ -91,10 +95,15 @@ public final class ResetNotices implements Topic {
 
   @Override
   public boolean shouldForward(Rumor notice, Member peer, PeerRoute route) {
+    return Topic.leadsToVillageOf(membership.findMember(notice.getTarget()), peer, route)
+        || isForEveryVillage(notice);
+  }
+
+  @Override
+  public boolean isForEveryVillage(Rumor notice) {
     int target = notice.getTarget();
-    return Topic.leadsToVillageOf(membership.findMember(target), peer, route)
-        || (decodeNotice(notice).deviceIndex() == target
-            && !membership.listFacilities(target).isEmpty());
+    return decodeNotice(notice).deviceIndex() == target
+        && !membership.listFacilities(target).isEmpty();
   }
 
   @Override
@@ -119,13 +128,13 @@ public final class ResetNotices implements Topic {
     if (verified != null
         && target != null
         && Arrays.equals(encodeNotice(verified, target), notice.getContent())) {
-      log.add(notice);
+      spreadNotice(notice);
     }
   }
 
   /** Passes each other device whose new incarnation becomes known to {@code listener}. */
-  void setFenceListener(IntConsumer listener) {
-    fenceListener = listener;
+  void addFenceListener(IntConsumer listener) {
+    fenceListener = fenceListener.andThen(listener);
   }
 
   /** Verifies {@code announcement} and, if it is news, ends the streams to older incarnations. */
@@ -209,7 +218,9 @@ public final class ResetNotices implements Topic {
   }
 
   private void onMemberChanged(Member member) {
-    if (member.revoked() || member.generation() > 0) {
+    boolean hadLaterHandset =
+        membership.findHandset(member.index(), Member.getFirstIncarnationOf(1)) != null;
+    if (member.revoked() || member.generation() > 0 || hadLaterHandset) {
       purgeUndeliverable();
     }
     if (member.isFacility()) {
@@ -223,7 +234,14 @@ public final class ResetNotices implements Topic {
   }
 
   private void addNotice(Announcement announcement, Member target) {
-    log.add(new Rumor(encodeNotice(announcement, target), target.index(), true));
+    spreadNotice(new Rumor(encodeNotice(announcement, target), target.index(), true));
+  }
+
+  /** A new notice asks for sessions, as the copy that it replaces would have. */
+  private void spreadNotice(Rumor notice) {
+    if (log.add(notice)) {
+      changes.addRumor(notice);
+    }
   }
 
   private static Announcement decodeNotice(Rumor notice) {

@@ -3,6 +3,7 @@ package org.vikela.core.message.relay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -132,16 +133,22 @@ public final class SecondReceipts implements Topic {
   }
 
   private boolean isValidAsSole(SecondReceipt second) {
-    return findSoleHolder(second) != null;
+    Member signer = membership.findMember(second.signer());
+    return signer != null && second.isValidAsSole(membership, incarnations.getIncarnation(signer));
   }
 
-  /** Returns the disk that signed {@code second}, if that is a valid sole receipt. */
-  private @Nullable Holder findSoleHolder(SecondReceipt second) {
-    Member signer = membership.findMember(second.signer());
-    long incarnation = signer == null ? 0 : incarnations.getIncarnation(signer);
-    return signer != null && second.isValidAsSole(membership, incarnation)
-        ? new Holder(signer.index(), incarnation)
-        : null;
+  /**
+   * Returns the disk that signed {@code second}, if that is a valid sole receipt. The signature
+   * does not cover the membership, which the {@code rumor} names unless release 0.5.0 relayed it.
+   */
+  private @Nullable Holder findSoleHolder(SecondReceipt second, Rumor rumor) {
+    if (!isValidAsSole(second)) {
+      return null;
+    }
+    Member signer = Objects.requireNonNull(membership.findMember(second.signer()));
+    Holder present = incarnations.getHolder(signer, second.facility());
+    Holder named = Objects.requireNonNullElse(rumor.getHolder(), present);
+    return new Holder(signer.index(), present.incarnation(), named.joinedGeneration());
   }
 
   /**
@@ -228,6 +235,9 @@ public final class SecondReceipts implements Topic {
 
   private Rumor startRumor(SecondReceipt second, int sender, boolean urgent) {
     Rumor rumor = new Rumor(second.encode(), sender, urgent);
+    if (membership.listRecipients(second.facility()).size() == 1) {
+      rumor.setHolder(receipts.getOwnHolder(second.facility()));
+    }
     rumor.addTokens(Receipts.getInitialTokenCount(rumor));
     applyReceipt(second, rumor);
     return rumor;
@@ -260,7 +270,7 @@ public final class SecondReceipts implements Topic {
     receipts.accept(first, 0);
     Copy copy = buffer.findCopy(first.getId());
     if (copy == null ? rumor.getTarget() == membership.getSelf().index() : buffer.isOwn(copy)) {
-      outbox.reportReplicated(first.getHash(), second.facility(), findSoleHolder(second));
+      outbox.reportReplicated(first.getHash(), second.facility(), findSoleHolder(second, rumor));
       rumor.markArrived();
     } else if (copy != null
         && copy.getDestination() == second.facility()

@@ -72,6 +72,7 @@ final class Sweeper {
     }
     relay.listTopics().forEach(Topic::dropExpired);
     relay.cursorCache().dropExpired();
+    relay.statusSender().dropExpired();
     relay.fragments().dropOrphans(relay.inbox().listUnreleasedNotes());
     relay.shared().fragments().dropExpiredReceipts();
     cipher.dropExpiredContexts();

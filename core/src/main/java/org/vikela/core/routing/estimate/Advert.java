@@ -18,6 +18,8 @@ import org.vikela.core.wire.FieldWriter;
  * @param currentCosts the landmarks' costs at this hour
  * @param laterCosts for each landmark, its reach after each of {@link #LATER_HOURS}
  * @param tripCosts for each landmark, the proximity of the village of {@code trip}; otherwise empty
+ * @param offlineMinutes the time since the device had an uplink, at most {@link #MAX_AGE_MINUTES};
+ *     0 while it has one
  */
 public record Advert(
     Address address,
@@ -28,13 +30,14 @@ public record Advert(
     byte[] signals,
     List<Sighting> sightings,
     @Nullable Trip trip,
-    byte[] tripCosts) {
+    byte[] tripCosts,
+    int offlineMinutes) {
   public static final List<Integer> LATER_HOURS = List.of(3, 10);
 
   static final int MAX_SIGHTING_COUNT = 12;
   static final byte[] NO_COSTS = {};
 
-  private static final int MAX_AGE_MINUTES = Timetable.WEEK_HOURS * Timetable.HOUR_MINUTES;
+  static final int MAX_AGE_MINUTES = Timetable.WEEK_HOURS * Timetable.HOUR_MINUTES;
   private static final int ROUTES = 1;
   private static final int ROUTE_AGE = 2;
   private static final int CURRENT_COSTS = 3;
@@ -42,6 +45,7 @@ public record Advert(
   private static final int SIGNALS = 5;
   private static final int SIGHTINGS = 6;
   private static final int TRIP = 7;
+  private static final int OFFLINE = 8;
 
   /** A peer that was met {@code ageMinutes} ago. */
   public record Sighting(Address peer, int ageMinutes) {
@@ -84,7 +88,8 @@ public record Advert(
         fields.getSection(SIGNALS).readRaw(Signal.COUNT),
         sightings,
         trip,
-        tripCosts);
+        tripCosts,
+        fields.hasField(OFFLINE) ? fields.getBounded(OFFLINE, MAX_AGE_MINUTES) : MAX_AGE_MINUTES);
   }
 
   public FieldWriter toFields() {
@@ -103,12 +108,17 @@ public record Advert(
       writer.writeVarint(trip.leadMinutes() + (long) Trip.DURATION_MINUTES).writeRaw(tripCosts);
       fields.writeBytes(TRIP, writer.toByteArray());
     }
-    return fields;
+    return offlineMinutes < MAX_AGE_MINUTES ? fields.writeVarint(OFFLINE, offlineMinutes) : fields;
   }
 
   /** Returns whether the device hears so many neighbors that it left out its timetable. */
   public boolean isInCrowd() {
     return routes.timetable() == null;
+  }
+
+  /** Returns whether the device has an uplink now, or a route to one. */
+  public boolean reachesUplink() {
+    return offlineMinutes == 0 || routes.landmarks().findRow(Routes.UPLINK_KEY) >= 0;
   }
 
   public float getSignal(Signal signal) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ public final class CarrierEstimator {
   /** A peer that is met once in this many days has a familiarity of 0.63. */
   private static final double FAMILIAR_INTERVAL_DAYS = 5;
 
+  /** The cost of a delay of 12 hours. */
+  private static final int MAX_NEAR_COST = 18;
+
+  private static final int MAX_NEAR_VILLAGE_COUNT = 8;
+
   /** Stores the row of one peer, or deletes it if {@code row} is null. */
   @FunctionalInterface
   public interface RowWriter {
@@ -35,6 +42,8 @@ public final class CarrierEstimator {
   private final RecentMeetings recent = new RecentMeetings();
   private Address self;
   private @Nullable DailyEstimate estimate;
+  private @Nullable DailyEstimate viewedEstimate;
+  private @Nullable PeerHistory uplinks;
   private int firstMeetingMinutes = Integer.MAX_VALUE;
   private boolean busy;
   private int[] facilityIndexes = {};
@@ -48,7 +57,11 @@ public final class CarrierEstimator {
   public void loadRow(byte[] row, int nowMinutes) {
     PeerHistory peer = PeerHistory.decode(row);
     // The clock is behind a row only if its own row was lost.
-    if (peer.getLastMinutes() <= nowMinutes) {
+    if (peer.getLastMinutes() > nowMinutes) {
+      return;
+    } else if (peer.address().device() == Routes.UPLINK_INDEX) {
+      uplinks = peer;
+    } else {
       addPeer(peer);
     }
   }
@@ -56,6 +69,7 @@ public final class CarrierEstimator {
   /** Sets this device's address after a move. Its meetings stay: they are where it really was. */
   public void setAddress(Address address) {
     self = address;
+    viewedEstimate = null;
     estimate = null;
   }
 
@@ -101,7 +115,53 @@ public final class CarrierEstimator {
         signals,
         sightings,
         trip,
-        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()));
+        trip == null ? Advert.NO_COSTS : averageVillageCosts(routes, trip.village()),
+        situation.online() ? 0 : countOfflineMinutes(nowMinutes));
+  }
+
+  /**
+   * Returns the villages that a note from this device is expected to reach soon, the nearest first.
+   * The own one is among them. No such route leads through an uplink.
+   */
+  public List<Integer> listNearVillages(int nowMinutes) {
+    RouteTable costs = getEstimate(nowMinutes).interpolateCosts(nowMinutes);
+    return IntStream.range(0, costs.keys().length)
+        .filter(row -> !Routes.isBusyKey(costs.keys()[row]))
+        .filter(row -> costs.getCost(row, Costs.REACH) <= MAX_NEAR_COST)
+        .boxed()
+        .sorted(Comparator.comparingInt(row -> costs.getCost(row, Costs.REACH)))
+        .limit(MAX_NEAR_VILLAGE_COUNT)
+        .map(row -> costs.keys()[row])
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the history at {@code nowMinutes}. No later advert depends on this call. */
+  public HistoryView viewHistory(int nowMinutes) {
+    List<PeerHistory> remembered = new ArrayList<>(peers.values());
+    remembered.removeIf(peer -> peer.countMeetings(nowMinutes) == 0);
+    PeerHistory rememberedUplinks =
+        uplinks == null || uplinks.countMeetings(nowMinutes) == 0 ? null : uplinks;
+    if (viewedEstimate == null || !viewedEstimate.isValidAt(nowMinutes)) {
+      viewedEstimate =
+          new DailyEstimate(self, busy, facilityIndexes, remembered, rememberedUplinks, nowMinutes);
+    }
+    return new HistoryView(self, viewedEstimate, remembered, rememberedUplinks, nowMinutes);
+  }
+
+  /** Learns that this device has an uplink at {@code nowMinutes}. */
+  public void recordUplink(int nowMinutes) {
+    if (uplinks == null
+        || nowMinutes - uplinks.getLastMinutes() >= PeerHistory.SAME_MEETING_MINUTES) {
+      uplinks = PeerHistory.addUplink(uplinks, nowMinutes);
+      viewedEstimate = null;
+      writer.writeRow(Routes.UPLINK_INDEX, uplinks::encode);
+    }
+  }
+
+  private int countOfflineMinutes(int nowMinutes) {
+    return uplinks == null
+        ? Advert.MAX_AGE_MINUTES
+        : Math.min(Advert.MAX_AGE_MINUTES, 1 + nowMinutes - uplinks.getLastMinutes());
   }
 
   /** Learns from a session in which this device sent {@code own} and received {@code peer}. */
@@ -132,7 +192,12 @@ public final class CarrierEstimator {
           removePeer(peer);
         }
       }
-      estimate = new DailyEstimate(self, busy, facilityIndexes, peers.values(), nowMinutes);
+      if (uplinks != null && uplinks.countMeetings(nowMinutes) == 0) {
+        uplinks = null;
+        writer.writeRow(Routes.UPLINK_INDEX, null);
+      }
+      estimate =
+          new DailyEstimate(self, busy, facilityIndexes, peers.values(), uplinks, nowMinutes);
     }
     return estimate;
   }
@@ -162,6 +227,7 @@ public final class CarrierEstimator {
   }
 
   private void addPeer(PeerHistory peer) {
+    viewedEstimate = null;
     peers.put(peer.address().device(), peer);
     firstMeetingMinutes = Math.min(firstMeetingMinutes, peer.meetingMinutes()[0]);
   }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All that a device derives from its history of meetings. Computing it takes about 1 ms. */
 final class DailyEstimate {
@@ -37,6 +38,7 @@ final class DailyEstimate {
       boolean busy,
       int[] facilityIndexes,
       Collection<PeerHistory> peers,
+      @Nullable PeerHistory uplinks,
       int nowMinutes) {
     int nowHour = nowMinutes / HOUR_MINUTES;
     int firstMinutes =
@@ -51,6 +53,11 @@ final class DailyEstimate {
     peers.forEach(
         peer -> rates.add(MeetingRate.predictMeetings(peer, activity, nowMinutes, observedHours)));
 
+    // Uplinks are a route, but say nothing about when and whom the device meets.
+    List<MeetingRate> relays = new ArrayList<>(rates);
+    if (uplinks != null) {
+      relays.add(MeetingRate.predictMeetings(uplinks, activity, nowMinutes, observedHours));
+    }
     int[] ownAddresses =
         IntStream.concat(IntStream.of(self.device()), IntStream.of(facilityIndexes))
             .sorted()
@@ -61,18 +68,20 @@ final class DailyEstimate {
                 IntStream.of(busy ? ownAddresses : facilityIndexes).map(Routes::getBusyKey))
             .toArray();
     RouteTable nearest =
-        new MeanRouteSolver(rates, Routes::landmarks, ownLandmarks)
+        new MeanRouteSolver(relays, Routes::landmarks, ownLandmarks)
             .selectNearest(MAX_LANDMARK_COUNT, 0);
-    float[][] week = WeeklyRouteSolver.solveWeek(rates, nearest, nowHour);
+    float[][] week = WeeklyRouteSolver.solveWeek(relays, nearest, nowHour);
     RouteTable landmarks = new RouteTable(nearest.keys(), encodeCosts(averageHours(week)));
     Arrays.setAll(costsByHour, hour -> encodeCosts(week[hour]));
     Arrays.setAll(laterCostsByHour, hour -> encodeLaterReach(week, hour));
+    byte[] villageCosts = averageVillage(self, landmarks, peers);
     routes =
         new Routes(
             new MeanRouteSolver(rates, Routes::devices, ownAddresses)
                 .selectNearest(MAX_DEVICE_COUNT, MIN_DEVICE_PROXIMITY),
             landmarks,
-            averageVillage(self, landmarks, peers),
+            villageCosts,
+            collectDownlinkCosts(landmarks, villageCosts, peers),
             createTimetable(landmarks, week, activity, observedHours));
     computeSignals(
         self,
@@ -222,6 +231,38 @@ final class DailyEstimate {
       }
     }
     return encodeCosts(means);
+  }
+
+  /** Copies each landmark's cost from the peer that is nearest to it, and so has it first. */
+  private static byte[] collectDownlinkCosts(
+      RouteTable own, byte[] villageCosts, Collection<PeerHistory> peers) {
+    int uplinkRow = own.findRow(Routes.UPLINK_KEY);
+    if (uplinkRow < 0) {
+      return Advert.NO_COSTS;
+    }
+    byte[] costs = new byte[own.keys().length];
+    int[] sourceCosts = new int[costs.length];
+    for (int row = 0; row < costs.length; row++) {
+      boolean ownLandmark = own.getCost(row, Costs.PROXIMITY) == 0;
+      int ownCost =
+          Routes.isBusyKey(own.keys()[row])
+              ? own.getCost(uplinkRow, Costs.PROXIMITY)
+              : villageCosts[uplinkRow];
+      costs[row] = (byte) (ownLandmark ? ownCost : Costs.MAX_COST);
+      sourceCosts[row] = ownLandmark ? 0 : Costs.MAX_COST;
+    }
+    for (PeerHistory peer : peers) {
+      Routes routes = peer.routes();
+      int[] rows = routes.landmarks().locateRows(own.keys());
+      for (int peerRow = 0; peerRow < routes.downlinkCosts().length; peerRow++) {
+        int peerCost = routes.landmarks().getCost(peerRow, Costs.PROXIMITY);
+        if (rows[peerRow] >= 0 && peerCost < sourceCosts[rows[peerRow]]) {
+          sourceCosts[rows[peerRow]] = peerCost;
+          costs[rows[peerRow]] = routes.downlinkCosts()[peerRow];
+        }
+      }
+    }
+    return costs;
   }
 
   private static float[] averageHours(float[][] valuesByHour) {

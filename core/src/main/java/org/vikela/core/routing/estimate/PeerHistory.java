@@ -22,6 +22,14 @@ record PeerHistory(Address address, int[] meetingMinutes, Routes routes, int rou
 
   static final int MAX_MEETING_COUNT = 64;
 
+  private static final Routes UPLINK_ROUTES =
+      new Routes(
+          new RouteTable(new int[0], Advert.NO_COSTS),
+          new RouteTable(new int[] {Routes.UPLINK_KEY}, new byte[Costs.MEASURE_COUNT]),
+          new byte[1],
+          Advert.NO_COSTS,
+          null);
+
   private static final int ADDRESS = 1;
   private static final int MEETINGS = 2;
   private static final int ROUTES = 3;
@@ -29,14 +37,30 @@ record PeerHistory(Address address, int[] meetingMinutes, Routes routes, int rou
 
   /** Returns the history after a meeting at {@code nowMinutes} in which {@code advert} came. */
   static PeerHistory addMeeting(@Nullable PeerHistory earlier, Advert advert, int nowMinutes) {
+    return new PeerHistory(
+        advert.address(),
+        appendTime(earlier, nowMinutes),
+        advert.routes(),
+        nowMinutes - advert.routeAgeMinutes());
+  }
+
+  /** Returns the history of the uplinks after one was open at {@code nowMinutes}. */
+  static PeerHistory addUplink(@Nullable PeerHistory earlier, int nowMinutes) {
+    return new PeerHistory(
+        new Address(Routes.UPLINK_INDEX, 0),
+        appendTime(earlier, nowMinutes),
+        UPLINK_ROUTES,
+        nowMinutes);
+  }
+
+  private static int[] appendTime(@Nullable PeerHistory earlier, int nowMinutes) {
     int[] times = earlier == null ? new int[0] : earlier.meetingMinutes;
     if (earlier == null || nowMinutes - earlier.getLastMinutes() >= SAME_MEETING_MINUTES) {
       int firstIndex = Math.max(0, times.length + 1 - MAX_MEETING_COUNT);
       times = Arrays.copyOfRange(times, firstIndex, times.length + 1);
       times[times.length - 1] = nowMinutes;
     }
-    return new PeerHistory(
-        advert.address(), times, advert.routes(), nowMinutes - advert.routeAgeMinutes());
+    return times;
   }
 
   static PeerHistory decode(byte[] row) {

@@ -25,6 +25,12 @@ public final class CarrierInputs {
   /** The inputs that describe one carrier in a meeting. */
   public static final int MEETING_COUNT = CARRIER_COUNT + SHARED_COUNT + 1;
 
+  /** The inputs about uplinks, which follow the others. The last two are the other carrier's. */
+  private static final int UPLINK_COUNT = 10 + Advert.LATER_HOURS.size();
+
+  /** The inputs that describe one carrier in a meeting in which either reaches an uplink. */
+  public static final int UPLINK_MEETING_COUNT = MEETING_COUNT + UPLINK_COUNT;
+
   private static final float HOUR_MINUTES = 60;
 
   private final Advert advert;
@@ -41,8 +47,8 @@ public final class CarrierInputs {
   }
 
   /** Returns a meeting's inputs, of which the first {@link #CARRIER_COUNT} are set. */
-  private static float[] describeCarrier(Advert advert, Address destination) {
-    CarrierInputs inputs = new CarrierInputs(advert, destination, new float[MEETING_COUNT]);
+  private static float[] describeCarrier(Advert advert, Address destination, int inputCount) {
+    CarrierInputs inputs = new CarrierInputs(advert, destination, new float[inputCount]);
     inputs.addLocation();
     for (Signal signal : SIGNALS) {
       inputs.addValue(advert.getSignal(signal));
@@ -52,12 +58,21 @@ public final class CarrierInputs {
     if (trip != null) {
       inputs.addTrip(trip);
     }
+    if (inputCount > MEETING_COUNT) {
+      inputs.count = MEETING_COUNT;
+      inputs.addUplink();
+    }
     return inputs.values;
   }
 
-  /** Returns the {@link #MEETING_COUNT} inputs of {@code first}, and those of {@code second}. */
+  /** Returns the inputs of {@code first}, and those of {@code second}. */
   public static float[][] describeMeeting(Advert first, Advert second, Address destination) {
-    float[][] inputs = {describeCarrier(first, destination), describeCarrier(second, destination)};
+    int inputCount =
+        first.reachesUplink() || second.reachesUplink() ? UPLINK_MEETING_COUNT : MEETING_COUNT;
+    float[][] inputs = {
+      describeCarrier(first, destination, inputCount),
+      describeCarrier(second, destination, inputCount)
+    };
     // A random partner says nothing, and scores that depended on it would pass tokens in circles.
     if (first.isInCrowd() || second.isInCrowd()) {
       return inputs;
@@ -66,6 +81,9 @@ public final class CarrierInputs {
       System.arraycopy(inputs[1 - side], 0, inputs[side], CARRIER_COUNT, SHARED_COUNT);
       inputs[side][MEETING_COUNT - 1] =
           first.address().village() == second.address().village() ? 0 : 1;
+      if (inputCount > MEETING_COUNT) {
+        System.arraycopy(inputs[1 - side], MEETING_COUNT, inputs[side], inputCount - 2, 2);
+      }
     }
     return inputs;
   }
@@ -99,13 +117,33 @@ public final class CarrierInputs {
       addValue(2 * (current - scaleCost(landmarks.getCost(landmarkRow, measure))));
       addValue(busy ? current : scaleCost(devices.getCost(deviceRow, measure)));
     }
+    addLaterReach(landmarkRow);
+  }
+
+  /** Adds the route to an uplink, and how near to one the destination is. */
+  private void addUplink() {
+    Routes routes = advert.routes();
+    int row = routes.landmarks().findRow(Routes.UPLINK_KEY);
+    boolean online = advert.offlineMinutes() == 0;
+    float proximity = scaleCost(online ? 0 : advert.currentCosts().getCost(row, Costs.PROXIMITY));
+    // A destination that is too far to be a landmark is reached through a hub or not at all.
+    float downlink = scaleCost(landmarkRow < 0 ? 0 : routes.getDownlinkCost(landmarkRow));
+    addValue(online ? 2 : 0);
+    addValue(2 * computeDecay(advert.offlineMinutes(), 4));
+    addValue(scaleCost(online ? 0 : advert.currentCosts().getCost(row, Costs.REACH)));
+    addValue(proximity);
+    addValue(scaleCost(routes.landmarks().getCost(row, Costs.PROXIMITY)));
+    addValue(scaleCost(row < 0 ? Costs.MAX_COST : routes.villageCosts()[row] & 0xff));
+    addValue(downlink);
+    addValue(proximity * Math.max(0, downlink) / 2);
+    addLaterReach(row);
+  }
+
+  private void addLaterReach(int row) {
     int timeCount = Advert.LATER_HOURS.size();
     for (int time = 0; time < timeCount; time++) {
       addValue(
-          scaleCost(
-              landmarkRow < 0
-                  ? Costs.MAX_COST
-                  : advert.laterCosts()[landmarkRow * timeCount + time] & 0xff));
+          scaleCost(row < 0 ? Costs.MAX_COST : advert.laterCosts()[row * timeCount + time] & 0xff));
     }
   }
 

@@ -10,7 +10,7 @@ import org.vikela.core.routing.estimate.Signal;
  *
  * @param airtimeCost what a new copy must gain because neighbors share the channel
  */
-public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost) {
+public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost) implements Split {
   /** What a new copy must gain to be worth its energy. */
   private static final float COPY_COST = 0.05f;
 
@@ -18,11 +18,11 @@ public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost
   private static final float AIRTIME_COST = 0.4f;
 
   public static TokenSplit scoreMeeting(
-      Network network, Advert giver, Advert taker, Address destination) {
+      Scorer scorer, Advert giver, Advert taker, Address destination) {
     float[][] inputs = CarrierInputs.describeMeeting(giver, taker, destination);
     return new TokenSplit(
-        TokenScores.fromOutputs(network.computeActivations(inputs[0]).outputs()),
-        TokenScores.fromOutputs(network.computeActivations(inputs[1]).outputs()),
+        scorer.scoreCarrier(inputs[0]),
+        scorer.scoreCarrier(inputs[1]),
         AIRTIME_COST
             * Math.max(
                 giver.getSignal(Signal.NEIGHBOR_COUNT), taker.getSignal(Signal.NEIGHBOR_COUNT)));
@@ -32,11 +32,8 @@ public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost
     return new TokenSplit(taker, giver, airtimeCost);
   }
 
-  /**
-   * Returns how many of the giver's tokens should move, from 0 to all, in logarithmic time.
-   *
-   * @param timeCritical whether the note is worth any airtime
-   */
+  /** Takes logarithmic time. */
+  @Override
   public int countTokensToGive(int giverCount, int takerCount, boolean timeCritical) {
     float copyCost = COPY_COST + (timeCritical ? 0 : airtimeCost);
     float maxScore = taker.first() - (takerCount == 0 ? copyCost : 0);

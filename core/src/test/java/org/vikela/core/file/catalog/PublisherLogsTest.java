@@ -1,6 +1,8 @@
 package org.vikela.core.file.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.core.file.model.PublishOptions.NO_EXPIRY;
+import static org.vikela.core.identity.Scope.NATION;
 
 import java.util.List;
 import java.util.SplittableRandom;
@@ -73,12 +75,10 @@ class PublisherLogsTest {
     Catalog catalog = createCatalog(memberIndex);
     for (int titleIndex = 0; titleIndex < 2; titleIndex++) {
       FileId id = new FileId(titleIndex, 0, 0, 0);
-      catalog.publishTitle(
+      publishTitle(
+          catalog,
           new FileDescriptor(id, 100, new byte[ChunkHash.BYTES]),
-          new Labels("form", "", "", ""),
-          PublishOptions.NO_EXPIRY,
-          List.of(),
-          0);
+          new Labels("form", "", "", ""));
     }
     return exportPage(catalog, firstSequence);
   }
@@ -97,6 +97,10 @@ class PublisherLogsTest {
     return page.toByteArray();
   }
 
+  private static void publishTitle(Catalog catalog, FileDescriptor descriptor, Labels labels) {
+    catalog.getSigner().publishTitle(NATION, descriptor, labels, NO_EXPIRY, List.of(), 0);
+  }
+
   private void importPage(Catalog catalog, byte[] page) {
     catalog.getLogs().importPage(new ByteReader(page), program.getIdentity(PUBLISHER).getMember());
   }
@@ -112,7 +116,7 @@ class PublisherLogsTest {
   }
 
   private byte[] signStatement(byte[] statement) {
-    return signStatement(statement, PublishOptions.NO_EXPIRY);
+    return signStatement(statement, NO_EXPIRY);
   }
 
   private byte[] signStatement(byte[] statement, long expiryMicros) {
@@ -132,16 +136,15 @@ class PublisherLogsTest {
     LocalFiles files = createPublisherFiles();
     Catalog catalog = files.getCatalog();
     for (int version = 1; version <= 2; version++) {
-      catalog.publishTitle(
+      publishTitle(
+          catalog,
           new FileDescriptor(new FileId(version, 0, 0, 0), 100, new byte[ChunkHash.BYTES]),
-          new Labels("form", "", "", "key" + version),
-          PublishOptions.NO_EXPIRY,
-          List.of(),
-          0);
+          new Labels("form", "", "", "key" + version));
     }
     Listing second = catalog.getTitle(1).getMainListing();
-    catalog.replaceListing(
-        catalog.getTitle(0).getMainListing(), catalog.getTitle(1).getId(), "form");
+    catalog
+        .getSigner()
+        .replaceListing(catalog.getTitle(0).getMainListing(), catalog.getTitle(1).getId(), "form");
     Statement withdrawal =
         new TitleStatement(
             second.statement().descriptor(),
@@ -186,16 +189,16 @@ class PublisherLogsTest {
     FileId successorId = new FileId(2, 0, 0, 0);
     Labels labels = new Labels("form", "", "", "");
     Catalog origin = createCatalog(PUBLISHER);
-    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of(), 0);
-    origin.replaceListing(origin.getTitle(0).getMainListing(), successorId, "form");
-    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of(), 0);
+    publishTitle(origin, descriptor, labels);
+    origin.getSigner().replaceListing(origin.getTitle(0).getMainListing(), successorId, "form");
+    publishTitle(origin, descriptor, labels);
     Listing rollback = origin.getTitle(0).getMainListing();
     Statement replacement =
         new TitleStatement(
             descriptor,
             labels,
             rollback.revision() + 1_001,
-            PublishOptions.NO_EXPIRY,
+            NO_EXPIRY,
             successorId,
             List.of(),
             "",
@@ -217,7 +220,7 @@ class PublisherLogsTest {
     assertThat(relay.getTitle(0).getMainListing().state()).isEqualTo(FileState.REPLACED);
 
     importPage(origin, replacementPage);
-    origin.publishTitle(descriptor, labels, PublishOptions.NO_EXPIRY, List.of(), 0);
+    publishTitle(origin, descriptor, labels);
     importPage(relay, exportPage(origin, rollback.log()));
     assertThat(relay.getTitle(0).isLive()).isTrue();
   }
@@ -239,7 +242,7 @@ class PublisherLogsTest {
   void reinstatedTitleWithoutANameRevisionIsTheLatestAfterAnotherPublishersWithdrawal() {
     Catalog origin = createCatalogWithoutNameRevisions();
     appendWithoutNameRevision(origin, 2, 1_002, 0);
-    appendWithoutNameRevision(origin, 2, 1_003, PublishOptions.NO_EXPIRY);
+    appendWithoutNameRevision(origin, 2, 1_003, NO_EXPIRY);
 
     importOfficeLog(origin, createOfficeWithWithdrawal(origin));
 
@@ -266,7 +269,7 @@ class PublisherLogsTest {
   void titleWithoutANameRevisionIsTheLatestAfterAWithdrawalWithoutOne() {
     Catalog origin = createCatalog(PUBLISHER);
     appendWithoutNameRevision(origin, 1, 1, 0);
-    appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
+    appendWithoutNameRevision(origin, 2, 1, NO_EXPIRY);
 
     appendWithoutNameRevision(origin, 2, 1_002, 0);
 
@@ -294,7 +297,7 @@ class PublisherLogsTest {
   void outdatedWithdrawalDoesNotOutrankALaterNameRevision() {
     Catalog origin = createCatalogWithoutNameRevisions();
     Catalog office = createOfficeWithWithdrawal(origin);
-    origin.publishTitle(createDescriptor(3), CHART_LABELS, PublishOptions.NO_EXPIRY, List.of(), 0);
+    publishTitle(origin, createDescriptor(3), CHART_LABELS);
 
     importOfficeLog(origin, office);
 
@@ -330,16 +333,16 @@ class PublisherLogsTest {
     Catalog catalog = files.getCatalog();
     appendWithoutNameRevision(catalog, 1, 1_002, 0);
     appendWithoutNameRevision(catalog, 2, 1_002, 0);
-    catalog.assignTitle(createDescriptor(2).id(), VillageSet.ALL);
+    catalog.getSigner().assignTitle(NATION, createDescriptor(2).id(), VillageSet.ALL);
     assertThat(catalog.listLatestTitles("chart")).hasSize(2);
 
     Publisher publisher = files.getPublisher();
-    long uploadId =
-        publisher.beginUpload(new PublishOptions("chart", PublishOptions.NO_EXPIRY, 1, null));
+    long uploadId = publisher.beginUpload(new PublishOptions("chart", NO_EXPIRY, 1, null));
     publisher.appendBytes(uploadId, new byte[1]);
     Title next = publisher.finishUpload(uploadId, 0).title();
 
-    assertThat(catalog.getAssignments().getVillages(next.getId())).isEqualTo(VillageSet.ALL);
+    assertThat(catalog.getAssignments().getVillages(next.getId(), NATION))
+        .isEqualTo(VillageSet.ALL);
   }
 
   @Test
@@ -350,11 +353,12 @@ class PublisherLogsTest {
     origin
         .getLogs()
         .appendStatement(
+            NATION,
             new TitleStatement(
                 createDescriptor(1),
                 CHART_LABELS,
                 1_002,
-                PublishOptions.NO_EXPIRY,
+                NO_EXPIRY,
                 secondId,
                 List.of(),
                 "",
@@ -367,12 +371,12 @@ class PublisherLogsTest {
                 0,
                 0,
                 List.of()));
-    origin.getLogs().appendStatement(new Assignment(firstId, 1, VillageSet.ALL, null));
-    assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.ALL);
+    origin.getLogs().appendStatement(NATION, new Assignment(firstId, 1, VillageSet.ALL, null));
+    assertThat(origin.getAssignments().getVillages(secondId, NATION)).isEqualTo(VillageSet.ALL);
 
-    appendWithoutNameRevision(origin, 1, 1_003, PublishOptions.NO_EXPIRY);
+    appendWithoutNameRevision(origin, 1, 1_003, NO_EXPIRY);
 
-    assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
+    assertThat(origin.getAssignments().getVillages(secondId, NATION)).isEqualTo(VillageSet.EMPTY);
   }
 
   @Test
@@ -381,18 +385,18 @@ class PublisherLogsTest {
     Catalog origin = files.getCatalog();
     FileId firstId = createDescriptor(1).id();
     FileId secondId = createDescriptor(2).id();
-    appendWithoutNameRevision(origin, 1, 1, PublishOptions.NO_EXPIRY);
-    origin.assignTitle(firstId, VillageSet.ALL);
+    appendWithoutNameRevision(origin, 1, 1, NO_EXPIRY);
+    origin.getSigner().assignTitle(NATION, firstId, VillageSet.ALL);
     Catalog office = createCatalog(OTHER_PUBLISHER);
     importPage(office, exportPage(origin, 0));
-    office.assignTitle(firstId, VillageSet.EMPTY);
-    appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
-    origin.replaceListing(origin.getTitle(0).getMainListing(), secondId, "chart");
+    office.getSigner().assignTitle(NATION, firstId, VillageSet.EMPTY);
+    appendWithoutNameRevision(origin, 2, 1, NO_EXPIRY);
+    origin.getSigner().replaceListing(origin.getTitle(0).getMainListing(), secondId, "chart");
 
     files.getEditor().withdrawTitle(firstId, null, "");
 
     importOfficeLog(origin, office);
-    assertThat(origin.getAssignments().getVillages(secondId)).isEqualTo(VillageSet.EMPTY);
+    assertThat(origin.getAssignments().getVillages(secondId, NATION)).isEqualTo(VillageSet.EMPTY);
   }
 
   /**
@@ -406,7 +410,7 @@ class PublisherLogsTest {
     kernel.getEntropy().nextBytes(Long.BYTES);
     Catalog origin = new Catalog(kernel, new Membership(program.getIdentity(PUBLISHER), kernel));
     importPage(origin, exportPage(beforeRestart, 0));
-    appendWithoutNameRevision(origin, 2, 1, PublishOptions.NO_EXPIRY);
+    appendWithoutNameRevision(origin, 2, 1, NO_EXPIRY);
     return origin;
   }
 
@@ -417,7 +421,7 @@ class PublisherLogsTest {
         .getHeads()
         .keySet()
         .forEach(log -> importPage(office, exportPage(origin, log)));
-    office.withdrawListing(office.findTitle(2).getMainListing(), "");
+    office.getSigner().withdrawListing(office.findTitle(2).getMainListing(), "");
     return office;
   }
 
@@ -433,6 +437,7 @@ class PublisherLogsTest {
     catalog
         .getLogs()
         .appendStatement(
+            NATION,
             new TitleStatement(
                 createDescriptor(version),
                 CHART_LABELS,

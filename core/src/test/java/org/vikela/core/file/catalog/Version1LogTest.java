@@ -16,6 +16,7 @@ import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Kernel;
@@ -137,10 +138,11 @@ class Version1LogTest {
         .getCatalog()
         .getLogs()
         .appendStatement(
+            Scope.NATION,
             new TitleStatement(
                 title.getDescriptor(),
                 title.getMainListing().labels(),
-                2 + Catalog.END_REVISION_INCREMENT,
+                2 + CatalogSigner.END_REVISION_INCREMENT,
                 ttlMicros,
                 successorId,
                 List.of(),

@@ -6,16 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.hpke.HPKEContext;
 import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
+import org.vikela.core.Services;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
 import org.vikela.core.wire.ByteReader;
@@ -75,6 +83,52 @@ class NoteCipherTest {
     network.runFor(31 * Micros.DAY);
     keys.add(sealNoteAndGetKey());
     assertThat(keys).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void notesThatAreOpenedTogetherGiveTheResultsOfSingleOnes() {
+    TestDevice member = network.getDevice(1);
+    new TestAuthority(network).createFacility("clinic", member);
+    List<SealedNote> notes = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      if (index % 4 == 0) {
+        sender.boot();
+      }
+      NoteRequest request =
+          NoteRequest.of(
+              index % 2 == 0 ? "clinic" : member.getDeviceId(),
+              new byte[] {(byte) index},
+              Priority.ROUTINE);
+      long id = sender.call(services -> services.messages().send(request)).messageId();
+      byte[] bytes =
+          sender.getStore().get(MessageTables.SEALED_NOTE, MessageTables.encodeKey(id)).clone();
+      if (index % 3 == 0) {
+        bytes[index % 2 == 0 ? bytes.length - 1 : SealedNote.KEY_OFFSET + 9] ^= 1;
+      }
+      notes.add(SealedNote.decode(bytes));
+    }
+
+    List<Integer> bodies = member.read(services -> openTogether(services, notes));
+
+    assertThat(bodies).containsExactly(-1, 1, 2, -1, 4, 5, -1, 7, 8, -1, 10, 11);
+  }
+
+  /** Returns the first byte of each note's body, or -1 if it does not open. */
+  private List<Integer> openTogether(Services services, List<SealedNote> notes) {
+    NoteCipher cipher = new NoteCipher(Internals.getKernel(services), services.membership());
+    Member author = services.membership().findMember(sender.getDeviceId());
+    Map<SealedNote, Member> sendersByNote = new LinkedHashMap<>();
+    notes.forEach(note -> sendersByNote.put(note, author));
+    List<Integer> bodies = new ArrayList<>();
+    cipher.runWithOpenedNotes(
+        sendersByNote,
+        () -> {
+          for (SealedNote note : notes) {
+            NoteCipher.Plaintext plaintext = cipher.open(note, author);
+            bodies.add(plaintext == null ? -1 : (int) plaintext.envelope().content().body()[0]);
+          }
+        });
+    return bodies;
   }
 
   private String sealNoteAndGetKey() {

@@ -76,7 +76,7 @@ class CarrierEstimatorTest {
     CarrierEstimator restarted = new CarrierEstimator(WORKER, (peer, row) -> {});
     workerRows.values().forEach(row -> restarted.loadRow(row, 7 * DAY));
 
-    assertThat(restarted.createAdvert(7 * DAY, NO_PEER, new Situation(0, null)))
+    assertThat(restarted.createAdvert(7 * DAY, NO_PEER, new Situation(0, null, false)))
         .usingRecursiveComparison()
         .isEqualTo(createAdvert(WORKER, 7 * DAY));
     assertThat(createAdvert(WORKER, 7 * DAY).getRouteCost(CLINIC)).isLessThan(Costs.MAX_COST);
@@ -102,7 +102,7 @@ class CarrierEstimatorTest {
     runMeeting(RIDER, CLINIC, HOUR, 1);
     byte[] valid =
         getEstimator(RIDER)
-            .createAdvert(9 * HOUR, 0, new Situation(1, new Trip(0, -20)))
+            .createAdvert(9 * HOUR, 0, new Situation(1, new Trip(0, -20), false))
             .toFields()
             .toByteArray();
     SplittableRandom random = new SplittableRandom(1);
@@ -133,7 +133,7 @@ class CarrierEstimatorTest {
               .createAdvert(
                   readClock(ends[side], minutes),
                   ends[1 - side].device(),
-                  new Situation(neighborCount, null));
+                  new Situation(neighborCount, null, false));
     }
     for (int side = 0; side < 2; side++) {
       FieldReader received = new FieldReader(adverts[1 - side].toFields().toByteArray());
@@ -145,7 +145,7 @@ class CarrierEstimatorTest {
 
   private Advert createAdvert(Address device, int minutes) {
     return getEstimator(device)
-        .createAdvert(readClock(device, minutes), NO_PEER, new Situation(0, null));
+        .createAdvert(readClock(device, minutes), NO_PEER, new Situation(0, null, false));
   }
 
   private int readClock(Address device, int minutes) {

@@ -23,6 +23,7 @@ import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.api.ApiRoutes;
+import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Route;
 
 /** Revokes a clinic that has a received note, an undelivered reply and a draft. */
@@ -80,6 +81,30 @@ class NoteLockTest {
       }
     }
     assertThat(secretFileCount).as("bodies and photos of both notes").isEqualTo(4);
+  }
+
+  @Test
+  void onlyTheProgrammesKeyRevealsTheInstructionsOfASentNote() throws Exception {
+    TestNode amina = program.startNode("amina", clinic);
+    amina.waitForValue("/v1/inbox/1", "/message_id", sentId);
+    amina
+        .client()
+        .postJson(
+            "/v1/inbox/1/status",
+            Json.createObject().put("state", "completed").put("instructions", "Start treatment"));
+    clinic.waitForValue("/v1/messages/" + sentId, "/status/state", "completed");
+    program.changeRoster(authority -> authority.revoke("clinic"), clinic);
+
+    assertThat(clinic.client().getJson("/v1/messages").toString()).doesNotContain("treatment");
+    Reply archive =
+        exportArchive(ProgramDirectory.readProgramKeys(program.getDirectory()), "clinic");
+    StringBuilder files = new StringBuilder();
+    try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(archive.getBytes()))) {
+      while (zip.getNextEntry() != null) {
+        files.append(new String(zip.readAllBytes(), UTF_8));
+      }
+    }
+    assertThat(files).contains("Start treatment");
   }
 
   @Test

@@ -12,6 +12,17 @@ public record ClusterConfig(
     Timing timing,
     int devicesPerProcess,
     Fingerprint fingerprint) {
+  public ClusterConfig withPlacement(Topology weighted, int packedDeviceCount) {
+    return new ClusterConfig(
+        scenarioDirectory,
+        outputDirectory,
+        settings,
+        weighted,
+        timing,
+        packedDeviceCount,
+        fingerprint);
+  }
+
   public RunLayout getLayout() {
     return new RunLayout(Path.of(outputDirectory));
   }

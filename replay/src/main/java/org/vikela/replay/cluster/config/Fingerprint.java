@@ -17,7 +17,7 @@ import org.vikela.scenario.io.TextFiles;
 /** The digests of what must be equal on all machines of a run, and when a run resumes. */
 public record Fingerprint(Map<String, String> digestsByInput) {
   /** Increment when checkpoints or replayers' messages change, as their codec has no tags. */
-  private static final int STATE_FORMAT_VERSION = 2;
+  private static final int STATE_FORMAT_VERSION = 5;
 
   public Fingerprint {
     digestsByInput = new TreeMap<>(digestsByInput);

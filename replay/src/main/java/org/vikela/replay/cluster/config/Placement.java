@@ -1,45 +1,70 @@
 package org.vikela.replay.cluster.config;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.vikela.scenario.DeviceSpec;
 
 /**
  * The home replayer of each device; every machine computes the same one. Villages stay whole and in
- * the order of {@code devices.csv}, where neighbors are adjacent, and replayers get about equally
- * many devices. With fewer villages than replayers, villages are divided.
+ * the order of {@code devices.csv}, where neighbors are adjacent, and replayers get devices in
+ * proportion to their weights. With fewer villages than replayers, villages are divided. Many
+ * replayers with few villages each get them by size instead; see journal/one-core-machines.md.
  */
 public final class Placement {
   private static final int MIN_SHARD_DEVICES = 50;
+  private static final int MIN_BALANCED_REPLAYERS = 8;
+
+  /** With fewer for each replayer, consecutive villages save few messages and balance badly. */
+  private static final int MIN_CONSECUTIVE_VILLAGES = 4;
 
   private final int[] replayerByDevice;
   private final int replayersPerMachine;
 
   public Placement(List<DeviceSpec> devices, int machineCount, int replayersPerMachine) {
+    this(devices, Collections.nCopies(machineCount, 1), replayersPerMachine);
+  }
+
+  /** A machine gets no devices exactly if its element of {@code weights} is 0. */
+  public Placement(List<DeviceSpec> devices, List<Integer> weights, int replayersPerMachine) {
+    int machineCount = weights.size();
     this.replayersPerMachine = replayersPerMachine;
     if ((long) machineCount * replayersPerMachine > devices.size()) {
       throw new IllegalArgumentException(
           "--replayers %d on %d machine(s) exceeds the scenario's %d devices"
               .formatted(replayersPerMachine, machineCount, devices.size()));
     }
-    int replayerCount = machineCount * replayersPerMachine;
+    int[] replayers =
+        IntStream.range(0, machineCount * replayersPerMachine)
+            .filter(replayer -> weights.get(replayer / replayersPerMachine) > 0)
+            .toArray();
+    int[] replayerWeights =
+        IntStream.of(replayers)
+            .map(replayer -> weights.get(replayer / replayersPerMachine))
+            .toArray();
+    List<List<Integer>> villages = groupVillages(devices);
+    List<List<Integer>> groups =
+        villages.size() >= replayers.length
+            ? villages
+            : villages.stream().flatMap(List::stream).map(List::of).toList();
+    int[] sizes = groups.stream().mapToInt(List::size).toArray();
+    boolean coarse =
+        replayers.length >= MIN_BALANCED_REPLAYERS
+            && villages.size() >= replayers.length
+            && villages.size() < MIN_CONSECUTIVE_VILLAGES * replayers.length;
+    int[] positions =
+        coarse ? assignLargestFirst(sizes, replayerWeights) : assignInOrder(sizes, replayerWeights);
     replayerByDevice = new int[devices.size()];
-    List<List<Integer>> groups = groupDevices(devices, replayerCount);
-    int replayer = -1;
-    long placedCount = 0;
-    for (int index = 0; index < groups.size(); index++) {
-      List<Integer> group = groups.get(index);
-      long balanced = (placedCount + group.size() / 2) * replayerCount / devices.size();
-      if (balanced > replayer || groups.size() - index < replayerCount - replayer) {
-        replayer++;
+    for (int index = 0; index < positions.length; index++) {
+      for (int device : groups.get(index)) {
+        replayerByDevice[device] = replayers[positions[index]];
       }
-      for (int device : group) {
-        replayerByDevice[device] = replayer;
-      }
-      placedCount += group.size();
     }
   }
 
@@ -85,15 +110,59 @@ public final class Placement {
     return shards;
   }
 
-  private static List<List<Integer>> groupDevices(List<DeviceSpec> devices, int replayerCount) {
+  /** Returns an index into {@code weights} for each of {@code sizes}, in ascending order. */
+  private static int[] assignInOrder(int[] sizes, int[] weights) {
+    long totalWeight = IntStream.of(weights).asLongStream().sum();
+    long totalCount = IntStream.of(sizes).sum();
+    int[] positions = new int[sizes.length];
+    int position = -1;
+    long placedWeight = 0;
+    long placedCount = 0;
+    for (int index = 0; index < sizes.length; index++) {
+      boolean full = (placedCount + sizes[index] / 2) * totalWeight >= placedWeight * totalCount;
+      if (full || sizes.length - index < weights.length - position) {
+        position++;
+        placedWeight += weights[position];
+      }
+      positions[index] = position;
+      placedCount += sizes[index];
+    }
+    return positions;
+  }
+
+  /**
+   * Gives each of {@code sizes}, the largest first, to the least loaded index of {@code weights}.
+   */
+  private static int[] assignLargestFirst(int[] sizes, int[] weights) {
+    int[] counts = new int[weights.length];
+    Queue<Integer> byLoad =
+        new PriorityQueue<>(
+            Comparator.<Integer>comparingDouble(
+                    position -> (double) counts[position] / weights[position])
+                .thenComparingInt(position -> -weights[position])
+                .thenComparingInt(position -> position));
+    IntStream.range(0, weights.length).forEach(byLoad::add);
+    int[] positions = new int[sizes.length];
+    IntStream.range(0, sizes.length)
+        .boxed()
+        .sorted(Comparator.comparingInt(index -> -sizes[index]))
+        .forEachOrdered(
+            index -> {
+              int position = byLoad.remove();
+              positions[index] = position;
+              counts[position] += sizes[index];
+              byLoad.add(position);
+            });
+    return positions;
+  }
+
+  private static List<List<Integer>> groupVillages(List<DeviceSpec> devices) {
     Map<String, List<Integer>> villages = new LinkedHashMap<>();
     for (int device = 0; device < devices.size(); device++) {
       villages
           .computeIfAbsent(devices.get(device).village(), name -> new ArrayList<>())
           .add(device);
     }
-    return villages.size() >= replayerCount
-        ? List.copyOf(villages.values())
-        : villages.values().stream().flatMap(List::stream).map(List::of).toList();
+    return List.copyOf(villages.values());
   }
 }

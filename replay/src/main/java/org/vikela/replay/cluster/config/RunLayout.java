@@ -46,6 +46,16 @@ public record RunLayout(Path outputDirectory) {
     return getStateDirectory().resolve("run");
   }
 
+  /** Returns the file with the latest news of every machine. */
+  public Path getStatusFile() {
+    return getStateDirectory().resolve("statuses");
+  }
+
+  /** Returns the directory in which an operator's command names lost machines. */
+  public Path getLossDirectory() {
+    return getTemporaryDirectory().resolve("lost");
+  }
+
   public Path getTemporaryDirectory() {
     return getStateDirectory().resolve("tmp");
   }

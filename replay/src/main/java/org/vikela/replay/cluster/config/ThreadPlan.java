@@ -29,7 +29,9 @@ public record ThreadPlan(
   private static final int MAX_SHARD_COUNT = 3;
 
   /** Without polling, workers mostly wait for fsync, so their number does not follow the cores. */
-  private static final int BLOCKING_WORKER_COUNT = 16;
+  private static final int BLOCKING_WORKER_COUNT = 48;
+
+  private static final int MAX_BLOCKING_STEP_THREADS = 16;
 
   /**
    * Returns the plan of a machine whose {@code hostCount} hosts run {@code deviceCount} devices.
@@ -43,8 +45,8 @@ public record ThreadPlan(
       // In a paced run a step may also wait for a client's query.
       int stepThreadCount =
           config.timing().isPaced()
-              ? BLOCKING_WORKER_COUNT
-              : Math.min(coreCount, BLOCKING_WORKER_COUNT);
+              ? MAX_BLOCKING_STEP_THREADS
+              : Math.min(coreCount, MAX_BLOCKING_STEP_THREADS);
       return new ThreadPlan(
           0,
           stepThreadCount,

@@ -6,7 +6,9 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.vikela.scenario.Contact;
+import org.vikela.scenario.Coverage;
 import org.vikela.scenario.DeviceSpec;
+import org.vikela.scenario.Installation;
 import org.vikela.scenario.Micros;
 import org.vikela.scenario.Note;
 import org.vikela.scenario.ScenarioHeader;
@@ -15,10 +17,19 @@ import org.vikela.scenario.ScenarioSource;
 /**
  * A day in a village of 24 devices: a clinic, three hamlets of seven workers, and two couriers who
  * walk one route in opposite directions. No worker ever meets the clinic.
+ *
+ * <p>With a signal, the couriers do not meet it either. They pass a ridge with mobile data instead,
+ * and a 25th device is the hub.
  */
 public final class DemoVillage implements ScenarioSource {
   public static final String SENDER_ID = "worker-1";
   public static final String DESTINATION_ID = "clinic";
+
+  /**
+   * The earliest time of the first referral. A receipt for an earlier one would reach the hub
+   * before the second courier has ever been in the sender's hamlet.
+   */
+  public static final long REFERRAL_MICROS = 120 * Micros.PER_SECOND;
 
   private static final List<String> HAMLETS = List.of("river", "hill", "forest");
   private static final int HAMLET_SIZE = 7;
@@ -27,6 +38,8 @@ public final class DemoVillage implements ScenarioSource {
   private static final int FIRST_WORKER = 1 + COURIER_COUNT;
   private static final long STOP_MICROS = 120 * Micros.PER_SECOND;
   private static final long CONTACT_MICROS = 90 * Micros.PER_SECOND;
+  private static final long SIGNAL_MICROS = 30 * Micros.PER_SECOND;
+  private static final long SIGNAL_BYTES_PER_SECOND = 5_000;
   private static final int STOPS_PER_NOTE = 10;
   private static final int NOTE_BYTES = 2_000;
   private static final long NOTE_TTL_MICROS = 6 * Micros.PER_HOUR;
@@ -36,9 +49,15 @@ public final class DemoVillage implements ScenarioSource {
   private final List<DeviceSpec> devices = new ArrayList<>();
   private final List<Contact> contacts = new ArrayList<>();
   private final List<Note> notes = new ArrayList<>();
+  private final List<Coverage> coverage = new ArrayList<>();
+  private final boolean hasSignal;
 
-  public DemoVillage() {
+  public DemoVillage(boolean hasSignal) {
+    this.hasSignal = hasSignal;
     addDevices();
+    if (hasSignal) {
+      addHub();
+    }
     for (int stop = 0; stop < Micros.PER_DAY / STOP_MICROS; stop++) {
       addContacts(stop);
       if (stop % STOPS_PER_NOTE == STOPS_PER_NOTE - 1) {
@@ -62,6 +81,18 @@ public final class DemoVillage implements ScenarioSource {
     notes.forEach(consumer);
   }
 
+  @Override
+  public void forEachCoverage(Consumer<Coverage> consumer) {
+    coverage.forEach(consumer);
+  }
+
+  private void addHub() {
+    DeviceSpec hub = new DeviceSpec("hub", "server", "hub", 0, 0, OptionalLong.empty());
+    devices.add(hub.withInstallation(Installation.HUB));
+    devices.set(CLINIC, devices.get(CLINIC).withInstallation(Installation.MAINS));
+    coverage.add(new Coverage(0, Micros.PER_DAY, CLINIC, SIGNAL_BYTES_PER_SECOND));
+  }
+
   private void addDevices() {
     addDevice(DESTINATION_ID, "centre", "clinic");
     for (int courier = 1; courier <= COURIER_COUNT; courier++) {
@@ -80,7 +111,12 @@ public final class DemoVillage implements ScenarioSource {
   private void addContacts(int stop) {
     for (int courier = 1; courier <= COURIER_COUNT; courier++) {
       int hamlet = Math.floorMod(courier == 1 ? -stop : stop + 1, HAMLETS.size() + 1);
-      if (hamlet == HAMLETS.size()) {
+      if (hamlet == HAMLETS.size() && hasSignal) {
+        long startMicros = stop * STOP_MICROS;
+        coverage.add(
+            new Coverage(
+                startMicros, startMicros + SIGNAL_MICROS, courier, SIGNAL_BYTES_PER_SECOND));
+      } else if (hamlet == HAMLETS.size()) {
         addContact(stop, courier, CLINIC);
       } else {
         addContact(stop, courier, FIRST_WORKER + hamlet * HAMLET_SIZE);

@@ -15,17 +15,20 @@ import org.vikela.history.HistoryRecord.Commit;
 import org.vikela.history.HistoryRecord.ReceiptReceived;
 import org.vikela.replay.cluster.demo.NoteProgress.Kind;
 import org.vikela.replay.cluster.demo.NoteProgress.Step;
+import org.vikela.scenario.Contact;
 import org.vikela.scenario.Scenario;
 
 /** Turns history records into steps. It ignores a note until it has seen its saving. */
 final class StepCollector {
   private final Scenario scenario;
+  private final List<Contact> links;
   private final Map<Long, NoteProgress> notes = new LinkedHashMap<>();
   private final Set<HeldCopy> heldCopies = new HashSet<>();
 
   private record HeldCopy(long messageId, int device) {}
 
-  StepCollector(Scenario scenario) {
+  StepCollector(Scenario scenario, List<Contact> links) {
+    this.links = links;
     this.scenario = scenario;
   }
 
@@ -77,11 +80,11 @@ final class StepCollector {
     addStep(messageId, commit, Kind.SAVED, NO_PEER, action);
   }
 
-  /** The history does not name the last carrier, which is therefore taken from the contacts. */
+  /** The history does not name the last carrier, which is therefore taken from the links. */
   private void addShowing(Commit commit, long messageId) {
     int device = commit.device();
     List<Integer> neighbors =
-        scenario.contacts().stream()
+        links.stream()
             .filter(
                 contact ->
                     contact.startMicros() <= commit.timeMicros()

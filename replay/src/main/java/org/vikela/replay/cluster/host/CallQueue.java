@@ -5,13 +5,18 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.vikela.replay.cluster.protocol.Message;
+import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.driver.DeviceUnavailableException;
 
 /**
@@ -26,12 +31,26 @@ final class CallQueue {
 
   private static final long UNSCHEDULED = Long.MAX_VALUE;
 
-  private record Call(Runnable task, long dueMicros, boolean expedited) {}
+  /** Repeats the requests of every queue, so that a waiting thread costs no CPU time. */
+  private static final ScheduledExecutorService TIMER =
+      Executors.newSingleThreadScheduledExecutor(new DaemonThreads("call-retries"));
+
+  private static final class Call {
+    final FutureTask<?> task;
+    long dueMicros = UNSCHEDULED;
+    int attempt;
+    boolean expedited;
+
+    Call(FutureTask<?> task) {
+      this.task = task;
+    }
+  }
 
   private final NavigableMap<Long, Call> callsByTicket = new TreeMap<>();
   private final int device;
   private final Consumer<Message> replayer;
   private final int attemptCount;
+  private @Nullable Future<?> retries;
   private long lastTicket;
   private long lagMicros;
   private long earliestExpeditedMicros;
@@ -53,18 +72,15 @@ final class CallQueue {
    */
   <T> T awaitCall(Supplier<T> action) {
     FutureTask<T> task = new FutureTask<>(action::get);
-    long ticket = enqueueCall(task);
-    for (int attempt = 0; attempt < 2 * attemptCount || !cancelCall(ticket); attempt++) {
-      createRequests(ticket, attempt).forEach(replayer);
-      try {
-        return task.get(RETRY_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        // The request or the step may have been lost with a connection, so it is repeated.
-      } catch (ExecutionException | InterruptedException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-      }
+    replayer.accept(enqueueCall(task));
+    updateTimer();
+    try {
+      return task.get();
+    } catch (CancellationException e) {
+      throw new DeviceUnavailableException("the device is not running; nothing was changed");
+    } catch (ExecutionException | InterruptedException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
-    throw new DeviceUnavailableException("the device is not running; nothing was changed");
   }
 
   /** Returns how far behind the present the calls last taken are run. */
@@ -76,9 +92,8 @@ final class CallQueue {
     earliestExpeditedMicros = Math.max(earliestExpeditedMicros, earliestMicros);
     callsByTicket
         .headMap(lastScheduledTicket, true)
-        .replaceAll(
-            (ticket, call) ->
-                new Call(call.task(), Math.min(call.dueMicros(), dueMicros), call.expedited()));
+        .values()
+        .forEach(call -> call.dueMicros = Math.min(call.dueMicros, dueMicros));
   }
 
   /** Removes and returns the calls for a step at {@code timeMicros}, in order of arrival. */
@@ -88,43 +103,59 @@ final class CallQueue {
     for (Iterator<Call> calls = callsByTicket.values().iterator(); calls.hasNext(); ) {
       Call call = calls.next();
       boolean mayRunEarly =
-          call.expedited()
-              && call.dueMicros() != UNSCHEDULED
-              && timeMicros >= earliestExpeditedMicros;
-      if (call.dueMicros() <= timeMicros || mayRunEarly) {
-        lagMicros = Math.max(tasks.isEmpty() ? 0 : lagMicros, call.dueMicros() - timeMicros);
-        tasks.add(call.task());
+          call.expedited && call.dueMicros != UNSCHEDULED && timeMicros >= earliestExpeditedMicros;
+      if (call.dueMicros <= timeMicros || mayRunEarly) {
+        lagMicros = Math.max(tasks.isEmpty() ? 0 : lagMicros, call.dueMicros - timeMicros);
+        tasks.add(call.task);
         calls.remove();
       }
     }
+    updateTimer();
     return tasks;
   }
 
-  private synchronized long enqueueCall(Runnable task) {
-    callsByTicket.put(++lastTicket, new Call(task, UNSCHEDULED, false));
-    return lastTicket;
+  private synchronized Message enqueueCall(FutureTask<?> task) {
+    callsByTicket.put(++lastTicket, new Call(task));
+    return new Message.CallsQueued(device, lastTicket, false);
+  }
+
+  /** Keeps the timer running exactly while a call waits. */
+  private synchronized void updateTimer() {
+    if (retries != null && callsByTicket.isEmpty()) {
+      retries.cancel(false);
+      retries = null;
+    } else if (retries == null && !callsByTicket.isEmpty()) {
+      retries =
+          TIMER.scheduleWithFixedDelay(
+              () -> countAttempt().forEach(replayer),
+              RETRY_MILLIS,
+              RETRY_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   /**
-   * Only the oldest call repeats its request, for all, so a backlog adds no load to the replayer.
+   * Refuses the calls that have timed out, and returns one request for all others: the last may
+   * have been lost with a connection.
    */
-  private synchronized List<Message> createRequests(long ticket, int attempt) {
+  private synchronized List<Message> countAttempt() {
     int firstLateAttempt = lagMicros > 0 ? 1 : attemptCount;
-    boolean late = attempt >= firstLateAttempt;
-    callsByTicket.computeIfPresent(
-        ticket, (key, call) -> new Call(call.task(), call.dueMicros(), late));
-    boolean oldest = callsByTicket.lowerKey(ticket) == null;
-    if (attempt > 0 && !oldest) {
+    for (Iterator<Call> calls = callsByTicket.values().iterator(); calls.hasNext(); ) {
+      Call call = calls.next();
+      call.expedited = ++call.attempt >= firstLateAttempt;
+      if (call.attempt >= 2 * attemptCount) {
+        calls.remove();
+        call.task.cancel(false);
+      }
+    }
+    updateTimer();
+    if (callsByTicket.isEmpty()) {
       return List.of();
     }
-    Message queued = new Message.CallsQueued(device, lastTicket, late);
-    return attempt < firstLateAttempt + EXPEDITED_ATTEMPT_COUNT
-            || !callsByTicket.containsKey(ticket)
+    Call oldest = callsByTicket.firstEntry().getValue();
+    Message queued = new Message.CallsQueued(device, lastTicket, oldest.expedited);
+    return oldest.attempt < firstLateAttempt + EXPEDITED_ATTEMPT_COUNT
         ? List.of(queued)
         : List.of(queued, new Message.CallsOverdue(device, bootRequired));
-  }
-
-  private synchronized boolean cancelCall(long ticket) {
-    return callsByTicket.remove(ticket) != null;
   }
 }

@@ -85,7 +85,8 @@ public final class DeviceHost {
   private void serveDevices(LauncherChannel launcher) throws IOException {
     ClusterConfig config = assignment.config();
     List<Control.Endpoint> endpoints = mapDevices(this::openDevice);
-    Transport<Message> transport = Message.createTransport(config, assignment.threads());
+    Transport<Message> transport =
+        Message.createTransport(config, assignment.threads().spinNanos());
     for (ReplayerClient client : Set.copyOf(clientsByDevice.values())) {
       transport.maintainConnection(
           () -> launcher.resolveReplayer(config.topology(), assignment.replayer()),

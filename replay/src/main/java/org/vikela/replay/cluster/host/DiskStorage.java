@@ -24,6 +24,8 @@ import org.vikela.history.HistoryRecord;
 import org.vikela.node.store.JdbcConnection;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.recording.SharedHistory;
+import org.vikela.replay.cluster.usage.CpuMeter;
+import org.vikela.replay.cluster.usage.IoMeter;
 import org.vikela.replay.handset.HandsetStorage;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DirectoryLock;
@@ -82,7 +84,8 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
       SharedHistory history,
       Executor blockingExecutor)
       throws IOException {
-    this.blockingExecutor = blockingExecutor;
+    this.blockingExecutor =
+        action -> blockingExecutor.execute(() -> CpuMeter.STORE.runInSpan(action));
     this.device = device;
     this.layout = layout;
     this.programKeys = programKeys;
@@ -117,7 +120,9 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   /** Called while the device is idle; see {@link SqliteStore#reserveLogSpace}. */
   void reserveLogSpace() {
-    blockingExecutor.execute(() -> store.reserveLogSpace(RESERVED_LOG_BYTES));
+    if (!store.hasLogSpace(RESERVED_LOG_BYTES)) {
+      blockingExecutor.execute(() -> store.reserveLogSpace(RESERVED_LOG_BYTES));
+    }
   }
 
   /** Makes the records of the synced commits durable outside the store. Any thread may call it. */
@@ -127,7 +132,12 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   void syncCommits() {
     if (hasUnsyncedCommits) {
-      blockingExecutor.execute(store::syncBatches);
+      IoMeter.PROCESS.beginSync();
+      try {
+        blockingExecutor.execute(store::syncBatches);
+      } finally {
+        IoMeter.PROCESS.endSync();
+      }
       hasUnsyncedCommits = false;
       effectsAfterSync.forEach(Runnable::run);
       effectsAfterSync.clear();
@@ -149,7 +159,8 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
     List<WriteBatch.Write> allWrites = new ArrayList<>(writes);
     allWrites.add(new WriteBatch.Write(RunRow.TABLE, RunRow.KEY, next.encode()));
     WriteBatch batch = new WriteBatch(allWrites, List.of(), erasureRequired);
-    blockingExecutor.execute(() -> store.applyBatch(batch));
+    // This seldom syncs, so it is not worth waking another worker.
+    CpuMeter.STORE.runInSpan(() -> store.applyBatch(batch));
     erasureRequired = false;
     hasUnsyncedCommits = true;
     row = next;
@@ -183,7 +194,10 @@ final class DiskStorage implements HandsetStorage, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return store.get(table, key);
+    long startNanos = CpuMeter.STORE.beginSpan();
+    byte[] value = store.get(table, key);
+    CpuMeter.STORE.endSpan(startNanos);
+    return value;
   }
 
   @Override

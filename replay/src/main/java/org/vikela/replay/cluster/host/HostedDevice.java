@@ -27,6 +27,7 @@ final class HostedDevice implements DeviceAccess {
   private final DiskStorage storage;
   private final CallQueue calls;
   private final SyncPolicy syncPolicy;
+  private volatile boolean inCrowd;
   private boolean closed;
 
   /** Whether a step has run in this process, so that the device has the links of the next one. */
@@ -40,6 +41,11 @@ final class HostedDevice implements DeviceAccess {
     this.storage = storage;
     this.calls = calls;
     this.syncPolicy = syncPolicy;
+  }
+
+  /** Returns whether the device coalesced its events after its last step. */
+  boolean isInCrowd() {
+    return inCrowd;
   }
 
   CallQueue getCalls() {
@@ -146,6 +152,7 @@ final class HostedDevice implements DeviceAccess {
         handset.handleRequest(
             request, () -> calls.takeDueCalls(request.timeMicros()).forEach(Runnable::run));
     if (reply instanceof HandsetReply.Stepped stepped) {
+      inCrowd = stepped.output().coalescingMicros() > 0;
       if (stepped.output().nextTimerMicros()
           > request.reading().monotonicMicros() + IDLE_TIMER_MICROS) {
         storage.reserveLogSpace();

@@ -1,15 +1,20 @@
 package org.vikela.replay.cluster.host;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.platform.RadioEvent;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Connection;
 import org.vikela.replay.cluster.transport.PollingPool;
+import org.vikela.replay.cluster.usage.CpuMeter;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.runtime.server.DeviceEndpoint;
@@ -83,20 +88,52 @@ final class ReplayerClient implements Connection.Listener<Message> {
   private void startStep(Connection<Message> connection, Message.Step step) {
     HandsetReply[] replies = new HandsetReply[step.requests().size()];
     AtomicInteger remainingCount = new AtomicInteger(replies.length);
-    workers.submitSteps(
-        replies.length,
+    IntConsumer action =
         index -> {
           replies[index] = handleRequest(connection, step.requests().get(index));
           if (remainingCount.decrementAndGet() == 0) {
             connection.send(new Message.StepReply(step.id(), Arrays.asList(replies)));
           }
-        });
+        };
+    HandsetRequest first = step.requests().get(0);
+    if (!getDevice(first.device()).isInCrowd()) {
+      // Other devices will wait for the earliest one.
+      workers.submitSteps(first.timeMicros(), replies.length, action);
+      return;
+    }
+    // Hundreds wait for each batch of a crowd. Its long steps run first, so that the rest overlap
+    // their syncs.
+    IntList longSteps = new IntArrayList();
+    IntList shortSteps = new IntArrayList();
+    for (int index = 0; index < replies.length; index++) {
+      (mayCommit(step.requests().get(index)) ? longSteps : shortSteps).add(index);
+    }
+    submitIndexes(PollingPool.URGENT, longSteps, action);
+    submitIndexes(PollingPool.URGENT + 1, shortSteps, action);
+  }
+
+  private void submitIndexes(long priority, IntList indexes, IntConsumer action) {
+    if (!indexes.isEmpty()) {
+      workers.submitSteps(
+          priority, indexes.size(), position -> action.accept(indexes.getInt(position)));
+    }
+  }
+
+  private static boolean mayCommit(HandsetRequest request) {
+    for (RadioEvent event : request.events()) {
+      if (event instanceof RadioEvent.FramesReceived) {
+        return true;
+      }
+    }
+    return !request.operations().isEmpty();
   }
 
   private HandsetReply handleRequest(Connection<Message> connection, HandsetRequest request) {
     Entry entry = getEntry(request.device());
+    long startNanos = CpuMeter.STEP.beginSpan();
     HandsetReply reply =
         entry.device().handleRequest(request, counterFloor, () -> connection.equals(current));
+    CpuMeter.STEP.endSpan(startNanos);
     if (reply instanceof HandsetReply.Stepped stepped && stepped.output().commitCount() > 0) {
       entry.endpoint().notifyChanged();
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.replay.cluster.protocol.Control;
@@ -28,6 +29,7 @@ final class ChildProcess {
   private final String name;
   private final ProcessBuilder builder;
   private final Supplier<Control> assignment;
+  private final ObjLongConsumer<Control> reportListener;
 
   /** The latest command of each type, which a restarted process is given again. */
   private final Map<Class<?>, Control> commands = new LinkedHashMap<>();
@@ -36,13 +38,19 @@ final class ChildProcess {
   private volatile @Nullable Process process;
   private @Nullable OutputStream commandStream;
   private volatile Control.@Nullable Listening listening;
-  private volatile Control.Progress progress = new Control.Progress(0, 0);
+  private volatile Control.@Nullable Progress progress;
   private volatile boolean finished;
   private volatile boolean ended;
   private volatile @Nullable IOException failure;
   private Optional<Duration> cpuTime = Optional.empty();
 
-  ChildProcess(String name, ProcessBuilder builder, Supplier<Control> assignment) {
+  /** {@code reportListener} gets each report, with the id of the process that sent it. */
+  ChildProcess(
+      String name,
+      ProcessBuilder builder,
+      Supplier<Control> assignment,
+      ObjLongConsumer<Control> reportListener) {
+    this.reportListener = reportListener;
     this.name = name;
     this.builder = builder;
     this.assignment = assignment;
@@ -76,8 +84,8 @@ final class ChildProcess {
     return Optional.ofNullable(listening);
   }
 
-  Control.Progress getProgress() {
-    return progress;
+  Optional<Control.Progress> getProgress() {
+    return Optional.ofNullable(progress);
   }
 
   boolean isFinished() {
@@ -97,6 +105,13 @@ final class ChildProcess {
 
   synchronized void sendCommand(Control command) {
     if (!command.equals(commands.put(command.getClass(), command)) && commandStream != null) {
+      writeCommand(commandStream, command);
+    }
+  }
+
+  /** Sends {@code command} to the current process only. */
+  synchronized void sendOnce(Control command) {
+    if (commandStream != null) {
       writeCommand(commandStream, command);
     }
   }
@@ -152,6 +167,7 @@ final class ChildProcess {
   }
 
   private void handleReport(Control report, Semaphore startPermits) {
+    reportListener.accept(report, getPid());
     if (report instanceof Control.Listening update) {
       startPermits.release(listening == null ? 1 : 0);
       listening = update;

@@ -21,6 +21,7 @@ import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.config.Timing;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Control;
+import org.vikela.replay.cluster.timeline.MachineUsage;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.scenario.DeviceSpec;
 import org.vikela.scenario.Scenario;
@@ -35,17 +36,27 @@ public final class Cluster implements AutoCloseable {
   /** A process that is paused for this long while it delays the end of the run is restarted. */
   private static final int PAUSE_LIMIT_MILLIS = 30_000;
 
+  /** How long the processes of a stopped run may take to close their files. */
+  private static final int STOP_TIMEOUT_MILLIS = 25_000;
+
   private final ClusterConfig config;
   private final List<DeviceSpec> roster;
   private final List<ChildProcess> replayers = new ArrayList<>();
   private final List<ChildProcess> children = new ArrayList<>();
   private ClusterFile writtenFile = new ClusterFile(Map.of(), List.of());
   private final PacedTime time;
+  private final MachineUsage usage;
   private final ThreadPlan threads;
   private final JvmCommand commands;
   private final long startNanos = System.nanoTime();
 
   public Cluster(ClusterConfig config, Scenario scenario) {
+    this(config, scenario, new MachineUsage());
+  }
+
+  /** Creates a cluster whose processes report to {@code usage}. */
+  public Cluster(ClusterConfig config, Scenario scenario, MachineUsage usage) {
+    this.usage = usage;
     this.config = config;
     time = new PacedTime(config.timing(), System::nanoTime);
     roster = scenario.devices();
@@ -67,13 +78,23 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts every process, and returns when all of them are listening. */
   public ClusterFile start() throws IOException {
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    start(() -> false);
+    return describeProcesses();
+  }
+
+  /** Returns false if the polled condition held before every process was listening. */
+  public boolean start(BooleanSupplier isStopRequested) throws IOException {
     Semaphore startPermits = new Semaphore(2 * Runtime.getRuntime().availableProcessors());
     children.forEach(child -> child.start(startPermits));
-    waitUntil(
-        () -> children.stream().allMatch(child -> child.getListening().isPresent()), Stream::empty);
+
+    BooleanSupplier isListening =
+        () -> children.stream().allMatch(child -> child.getListening().isPresent());
+    waitUntil(() -> isStopRequested.getAsBoolean() || isListening.getAsBoolean(), Stream::empty);
+    if (!isListening.getAsBoolean()) {
+      return false;
+    }
     publishAddresses();
-    return describeProcesses();
+    return true;
   }
 
   /** Stops every process at the end of the scenario, or when the polled condition holds. */
@@ -82,15 +103,26 @@ public final class Cluster implements AutoCloseable {
         () -> {
           publishAddresses();
           updatePresent();
-          return isStopRequested.getAsBoolean()
-              || replayers.stream().allMatch(ChildProcess::isFinished);
+          for (int machine : LossRequest.takeRequests(config.getLayout(), config.topology())) {
+            replayers.forEach(child -> child.sendOnce(new Control.DeclareLost(machine)));
+          }
+          return isStopRequested.getAsBoolean() || isFinished();
         },
         () ->
             replayers.stream().anyMatch(ChildProcess::isFinished)
                 ? replayers.stream()
                 : Stream.empty());
     children.forEach(child -> child.sendCommand(new Control.Stop()));
-    waitUntil(() -> children.stream().allMatch(ChildProcess::hasEnded), children::stream);
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STOP_TIMEOUT_MILLIS);
+    waitUntil(
+        () ->
+            children.stream().allMatch(ChildProcess::hasEnded)
+                || (System.nanoTime() > deadlineNanos && isStopRequested.getAsBoolean()),
+        children::stream);
+  }
+
+  private boolean isFinished() {
+    return replayers.stream().allMatch(ChildProcess::isFinished);
   }
 
   public int getHostCount() {
@@ -100,7 +132,11 @@ public final class Cluster implements AutoCloseable {
   /** Returns the share of the scenario that this machine's devices have run, from 0 to 1. */
   public double getProgress() {
     return replayers.stream()
-        .mapToDouble(child -> child.isFinished() ? 1 : child.getProgress().fraction())
+        .mapToDouble(
+            child ->
+                child.isFinished()
+                    ? 1
+                    : child.getProgress().map(Control.Progress::fraction).orElse(0.0))
         .average()
         .orElse(0);
   }
@@ -135,7 +171,14 @@ public final class Cluster implements AutoCloseable {
                     replayer,
                     getPresentMicros(),
                     System.currentTimeMillis(),
-                    awaitsPeers ? computeRemainingStartMillis() : 0)));
+                    awaitsPeers ? computeRemainingStartMillis() : 0),
+            (report, pid) -> {
+              if (report instanceof Control.Progress progress) {
+                usage.recordActivity(replayer, progress.activity());
+              } else if (report instanceof Control.Usage update) {
+                usage.recordUsage(pid, true, update.totals());
+              }
+            }));
     SyncPolicy syncPolicy = SyncPolicy.create(config.timing(), scenario.durationMicros());
     for (List<Integer> devices : devicesByHost) {
       Control assignment =
@@ -145,7 +188,12 @@ public final class Cluster implements AutoCloseable {
           new ChildProcess(
               "the process of device " + roster.get(devices.get(0)).id(),
               commands.createHostCommand(devices.size(), roster.size()),
-              () -> assignment));
+              () -> assignment,
+              (report, pid) -> {
+                if (report instanceof Control.Usage update) {
+                  usage.recordUsage(pid, false, update.totals());
+                }
+              }));
     }
   }
 
@@ -155,7 +203,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void updatePresent() {
-    replayers.forEach(replayer -> time.advanceTo(replayer.getProgress().presentMicros()));
+    replayers.forEach(
+        replayer ->
+            replayer.getProgress().ifPresent(progress -> time.advanceTo(progress.presentMicros())));
   }
 
   private void waitUntil(

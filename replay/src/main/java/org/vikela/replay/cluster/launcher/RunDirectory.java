@@ -11,6 +11,7 @@ import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Fingerprint;
 import org.vikela.replay.cluster.config.RunLayout;
 import org.vikela.replay.cluster.config.Topology;
+import org.vikela.replay.cluster.timeline.TimelineFile;
 import org.vikela.replay.cluster.transport.RecordCodec;
 import org.vikela.runtime.store.DirectoryLock;
 import org.vikela.runtime.store.DurableFiles;
@@ -20,7 +21,8 @@ public final class RunDirectory implements Closeable {
   private static final RecordCodec<Marker> CODEC = new RecordCodec<>(Marker.class);
 
   /** The file scale is kept because its default depends on the free disk space. */
-  private record Marker(Fingerprint fingerprint, int machineIndex, int fileScale) {}
+  private record Marker(
+      Fingerprint fingerprint, int machineIndex, int fileScale, List<Integer> weights) {}
 
   private final RunLayout layout;
   private final DirectoryLock lock;
@@ -45,12 +47,21 @@ public final class RunDirectory implements Closeable {
     return marker.map(Marker::fileScale);
   }
 
+  /** Returns the machines' weights in the run to resume, or nothing if a new run begins. */
+  public Optional<List<Integer>> findResumedWeights() {
+    return marker.map(Marker::weights);
+  }
+
   /** Deletes the devices of an ended run, or checks that {@code config} is the run to resume. */
   public void prepareRun(ClusterConfig config) throws IOException {
     Marker expected =
         new Marker(
-            config.fingerprint(), config.topology().machineIndex(), config.settings().fileScale());
+            config.fingerprint(),
+            config.topology().machineIndex(),
+            config.settings().fileScale(),
+            config.topology().weights());
     if (marker.isEmpty()) {
+      Files.deleteIfExists(layout.outputDirectory().resolve(TimelineFile.FILE_NAME));
       DurableFiles.deleteRecursively(layout.getDevicesDirectory());
       DurableFiles.deleteRecursively(layout.getStateDirectory());
       DurableFiles.createDirectories(layout.getStateDirectory());
@@ -62,7 +73,7 @@ public final class RunDirectory implements Closeable {
     }
     Files.deleteIfExists(layout.getClusterFile());
     DurableFiles.deleteRecursively(layout.getTemporaryDirectory());
-    DurableFiles.createDirectories(layout.getTemporaryDirectory());
+    DurableFiles.createDirectories(layout.getLossDirectory());
   }
 
   /**

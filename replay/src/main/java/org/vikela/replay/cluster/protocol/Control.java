@@ -5,6 +5,8 @@ import java.util.Map;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.SyncPolicy;
 import org.vikela.replay.cluster.config.ThreadPlan;
+import org.vikela.replay.cluster.usage.Activity;
+import org.vikela.replay.cluster.usage.ProcessUsage;
 import org.vikela.scenario.DeviceSpec;
 
 /** A message between the launcher and a child, on the child's standard input or output. */
@@ -46,6 +48,9 @@ public sealed interface Control {
   /** The ports of this machine's replayers. The first is sent when every child is listening. */
   record ReplayerPorts(List<Integer> ports) implements Control {}
 
+  /** An operator has declared {@code machine} lost. It is not repeated to a restarted replayer. */
+  record DeclareLost(int machine) implements Control {}
+
   /** Tells a child to close its files and exit. */
   record Stop() implements Control {}
 
@@ -53,7 +58,10 @@ public sealed interface Control {
   record Listening(int port, List<Endpoint> endpoints) implements Control {}
 
   /** A replayer's paced clock, and the mean share of the scenario that its devices have run. */
-  record Progress(long presentMicros, double fraction) implements Control {}
+  record Progress(long presentMicros, double fraction, Activity activity) implements Control {}
+
+  /** A child's totals, for the timeline. */
+  record Usage(ProcessUsage totals) implements Control {}
 
   /** A replayer's devices have reached the end, and no reachable peer needs it. */
   record Finished() implements Control {}

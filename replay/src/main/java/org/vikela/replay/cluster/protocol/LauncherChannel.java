@@ -2,13 +2,16 @@ package org.vikela.replay.cluster.protocol;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.replay.cluster.config.Topology;
+import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.cluster.usage.UsageSampler;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.scenario.ScenarioException;
 
@@ -20,9 +23,12 @@ public final class LauncherChannel {
   /** The exit status after any other exception, which fails the run. */
   private static final int EXIT_SOFTWARE_ERROR = 70;
 
+  private static final int USAGE_INTERVAL_MILLIS = 1_000;
+
   private final CompletableFuture<Control> firstCommand = new CompletableFuture<>();
   private final CompletableFuture<Control> firstPorts = new CompletableFuture<>();
   private final CompletableFuture<Control> stopCommand = new CompletableFuture<>();
+  private final BlockingQueue<Integer> lostMachines = new LinkedBlockingQueue<>();
   private volatile List<Integer> ports = List.of();
 
   private LauncherChannel() {}
@@ -32,6 +38,7 @@ public final class LauncherChannel {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
     LauncherChannel channel = new LauncherChannel();
     DaemonThreads.startThread("commands", channel::readCommands);
+    DaemonThreads.startThread("usage", channel::reportUsage);
     return channel;
   }
 
@@ -78,8 +85,17 @@ public final class LauncherChannel {
     awaitMachineReady();
     int localIndex = replayer - topology.getFirstReplayer();
     return topology.isLocal(replayer)
-        ? new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.get(localIndex))
+        ? topology.resolveLocalAddress(ports.get(localIndex))
         : topology.resolveAddress(replayer);
+  }
+
+  /** Blocks until an operator declares a machine lost, and returns its index. */
+  public int awaitLostMachine() {
+    try {
+      return lostMachines.take();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("the wait for a lost machine was interrupted", e);
+    }
   }
 
   public void awaitStop() {
@@ -91,6 +107,14 @@ public final class LauncherChannel {
       ControlLines.writeMessage(System.out, report);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void reportUsage() {
+    UsageSampler sampler = new UsageSampler();
+    while (true) {
+      sendReport(new Control.Usage(sampler.measureUsage()));
+      Threads.sleepMillis(USAGE_INTERVAL_MILLIS);
     }
   }
 
@@ -107,6 +131,8 @@ public final class LauncherChannel {
     if (command instanceof Control.ReplayerPorts update) {
       ports = update.ports();
       firstPorts.complete(command);
+    } else if (command instanceof Control.DeclareLost lost) {
+      lostMachines.add(lost.machine());
     } else if (command instanceof Control.Stop) {
       stopCommand.complete(command);
     } else {

@@ -6,25 +6,28 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.config.ClusterConfig;
-import org.vikela.replay.cluster.config.ThreadPlan;
 import org.vikela.replay.cluster.transport.Authenticator;
 import org.vikela.replay.cluster.transport.Transport;
+import org.vikela.replay.cluster.usage.ReplayerStatus;
 import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.plan.Stay;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.state.Handover;
+import org.vikela.replay.uplink.Grant;
+import org.vikela.replay.uplink.GroupReport;
+import org.vikela.replay.uplink.Promise;
 
 /** A message on a replayer's TCP connections. Each connection begins with a hello. */
 public sealed interface Message {
   /** Returns the transport of a process of the run, which reports each kind of rejection once. */
-  static Transport<Message> createTransport(ClusterConfig config, ThreadPlan threads) {
+  static Transport<Message> createTransport(ClusterConfig config, long spinNanos) {
     Set<String> reported = ConcurrentHashMap.newKeySet();
     return new Transport<>(
         Message.class,
         new Authenticator(config.topology().hosts().secret(), config.fingerprint().toString()),
         config.timing().failureTimeoutMillis(),
-        threads.spinNanos(),
+        spinNanos,
         reason -> {
           if (reported.add(reason)) {
             System.err.println("vikela: rejected a connection: " + reason);
@@ -89,8 +92,15 @@ public sealed interface Message {
       long presentMicros,
       Map<Integer, Long> sharedMicros,
       String diskId,
-      List<String> initialDiskIds)
+      List<String> initialDiskIds,
+      List<Integer> weights)
       implements Message {}
+
+  /** The first message of a launcher that does not know the weights of the machines. */
+  record MachineSpeed(int machine, int coreCount, double coreSpeed) implements Message {}
+
+  /** The answer of another launcher to {@link MachineSpeed}. */
+  record Weights(List<Integer> weights) implements Message {}
 
   /** A home hands a device to the arbiter of the encounter that {@code stay} belongs to. */
   record Delegate(Stay stay, Handover handover) implements Message {}
@@ -113,12 +123,27 @@ public sealed interface Message {
   /** A home asks the arbiter to step a delegated device, for HTTP calls or after a restart. */
   record Wake(Stay stay, long timeMicros) implements Message {}
 
+  /** An uplink group's state and packets, for the router. */
+  record Report(GroupReport report) implements Message {}
+
+  /** When devices can next use an uplink, for the router. */
+  record Promises(List<Promise> promises) implements Message {}
+
+  /** The router's packets and limit for an uplink group. */
+  record Granted(Grant grant) implements Message {}
+
   /**
    * The sender's paced clock; a receiver that is behind adopts it.
    *
    * @param mayHaveClients whether a client may have started a lifetime anywhere in the run
    */
   record Clock(long presentMicros, boolean mayHaveClients) implements Message {}
+
+  /** The latest status of each replayer that the sender has heard of. */
+  record Statuses(List<ReplayerStatus> statuses) implements Message {}
+
+  /** An operator has declared {@code machine} lost. Each replayer forwards an {@code id} once. */
+  record MachineLost(int machine, long id) implements Message {}
 
   /** All of the sender's devices have reached the end of the scenario. */
   record Done() implements Message {}

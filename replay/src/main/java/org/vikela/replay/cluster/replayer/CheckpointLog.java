@@ -18,14 +18,17 @@ import org.vikela.history.HistoryRecord;
 import org.vikela.replay.cluster.recording.SharedHistory;
 import org.vikela.replay.cluster.transport.RecordCodec;
 import org.vikela.replay.cluster.transport.Threads;
+import org.vikela.replay.cluster.usage.CpuMeter;
+import org.vikela.replay.cluster.usage.IoMeter;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.runtime.store.DurableFiles;
 
 /**
- * The devices' progress since the {@link Checkpoint}, written and synced ahead of their steps. Two
- * preallocated files alternate, so that the log continues on a full disk. When one is full, the
- * other is overwritten with each device's latest entry and the history that is in no part yet.
- * Stale entries are harmless: the latest state wins, and a record may repeat. Thread-safe.
+ * The devices' progress since the {@link Checkpoint}, as {@link Lease}s that are synced ahead of
+ * the steps that they cover. Two preallocated files alternate, so that the log continues on a full
+ * disk. When one is full, the other is overwritten with each device's latest entry and the history
+ * that is in no part yet. Stale entries are harmless: the latest state wins, and a record may
+ * repeat. Thread-safe.
  */
 final class CheckpointLog {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -59,6 +62,7 @@ final class CheckpointLog {
 
   private final Map<Integer, Entry> latestEntriesByDevice = new HashMap<>();
   private final List<QueuedRecord> queuedRecords = new ArrayList<>();
+  private final ByteArrayOutputStream unwrittenFrames = new ByteArrayOutputStream();
   private final Object syncLock = new Object();
   private final SharedHistory history;
   private final int reservedBytes;
@@ -70,7 +74,7 @@ final class CheckpointLog {
   private long freeBytes;
   private boolean rotationRequired;
   private long entryCount;
-  private long syncedEntryCount;
+  private volatile long syncedEntryCount;
 
   /** Creates a log whose two files each have at least {@code reservedBytes}. */
   CheckpointLog(SharedHistory history, int reservedBytes, FileSyncer syncer) {
@@ -133,7 +137,8 @@ final class CheckpointLog {
     queuedRecords.add(new QueuedRecord(record, history.appendRecords(List.of(record))));
   }
 
-  synchronized void appendEntry(DeviceState state, long outageStartMicros) {
+  /** Returns a position for {@link #isSynced}. */
+  synchronized long appendEntry(DeviceState state, long outageStartMicros) {
     Entry entry = new Entry(state, outageStartMicros, List.of());
     latestEntriesByDevice.merge(
         state.device(),
@@ -141,18 +146,17 @@ final class CheckpointLog {
         BinaryOperator.maxBy(Comparator.comparing(Entry::state, STATE_ORDER)));
     entryCount++;
     if (rotationRequired) {
-      return;
+      return entryCount;
     }
     byte[] frame = encodeFrame(entry);
     freeBytes -= frame.length;
     rotationRequired = freeBytes < 0;
-    try {
-      if (!rotationRequired) {
-        files.get(0).content().write(frame);
-      }
-    } catch (IOException e) {
-      rotationRequired = true;
-    }
+    unwrittenFrames.writeBytes(frame);
+    return entryCount;
+  }
+
+  boolean isSynced(long position) {
+    return position <= syncedEntryCount;
   }
 
   /**
@@ -163,11 +167,16 @@ final class CheckpointLog {
     long requiredCount = getEntryCount();
     synchronized (syncLock) {
       while (requiredCount > syncedEntryCount) {
+        long startNanos = CpuMeter.STORE.beginSpan();
+        IoMeter.PROCESS.beginSync();
         try {
           syncedEntryCount = syncCurrentFile();
         } catch (IOException e) {
           requireRotation();
           Threads.sleepMillis(ProcessLink.TICK_MILLIS);
+        } finally {
+          IoMeter.PROCESS.endSync();
+          CpuMeter.STORE.endSpan(startNanos);
         }
       }
     }
@@ -184,6 +193,8 @@ final class CheckpointLog {
         return writtenCount;
       }
       current = files.get(0);
+      current.content().write(unwrittenFrames.toByteArray());
+      unwrittenFrames.reset();
     }
     syncer.syncFile(current);
     return writtenCount;
@@ -193,6 +204,7 @@ final class CheckpointLog {
   private void rotateFiles() throws IOException {
     queuedRecords.removeIf(queued -> history.isSynced(queued.position()));
     loggedRecordCount = 0;
+    unwrittenFrames.reset();
     ByteArrayOutputStream frames = new ByteArrayOutputStream();
     latestEntriesByDevice.values().forEach(entry -> frames.writeBytes(encodeFrame(entry)));
     LogFile next = files.get(1);
@@ -206,10 +218,10 @@ final class CheckpointLog {
 
   /** Encodes {@code entry} with the records that are not logged, and counts them as logged. */
   private byte[] encodeFrame(Entry entry) {
-    List<HistoryRecord> records =
-        queuedRecords.subList(loggedRecordCount, queuedRecords.size()).stream()
-            .map(QueuedRecord::record)
-            .toList();
+    List<HistoryRecord> records = new ArrayList<>();
+    queuedRecords
+        .subList(loggedRecordCount, queuedRecords.size())
+        .forEach(queued -> records.add(queued.record()));
     loggedRecordCount = queuedRecords.size();
     byte[] payload = CODEC.encode(new Entry(entry.state(), entry.outageStartMicros(), records));
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);

@@ -2,6 +2,7 @@ package org.vikela.replay.cluster.replayer;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import org.vikela.replay.scheduler.Scheduler;
 import org.vikela.replay.simulation.WorkerPool;
 import org.vikela.replay.state.DeviceState;
 import org.vikela.replay.time.ParallelLoop;
+import org.vikela.scenario.Gathering;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.ScenarioSource;
 
@@ -38,7 +40,8 @@ record Components(
     Consumer<HistoryRecord> recorder,
     LocalDevices devices,
     Peers peers,
-    Scheduler scheduler) {
+    Scheduler scheduler,
+    List<Gathering> gatherings) {
   private static final int MIN_LOG_BYTES = 512 << 10;
   private static final int LOG_BYTES_PER_DEVICE = 2 << 10;
 
@@ -68,11 +71,18 @@ record Components(
         new CheckpointLog(
             history,
             MIN_LOG_BYTES + LOG_BYTES_PER_DEVICE * deviceCount,
-            file -> file.content().getFD().sync());
+            file -> file.content().getChannel().force(false));
     Consumer<HistoryRecord> recorder = checkpointLog::addRecord;
     ParallelLoop loop = new WorkerPool(threads.loopThreadCount());
     LocalDevices devices =
-        new LocalDevices(config.settings(), clock.getJumps(), loop, threads, recorder);
+        new LocalDevices(
+            config.settings(),
+            config.timing().isPaced(),
+            new ContactIndex(slice, device -> placement.getReplayer(device) == replayer),
+            clock.getJumps(),
+            loop,
+            threads,
+            recorder);
     SyncPolicy syncPolicy = SyncPolicy.create(config.timing(), slice.durationMicros());
     for (List<Integer> hostDevices : devicesByHost) {
       Placement.divideIntoShards(hostDevices, threads.maxShardCount())
@@ -91,14 +101,19 @@ record Components(
             executor,
             clock,
             record -> peers.routeRecord(record, recorder));
-    Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers);
-    for (int neighbor : peers.findNeighbors(Encounters.listEncounters(slice))) {
+    RouterAccess router = new RouterAccess(replayer, placement, peers, config.settings(), slice);
+    Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers, router);
+    Set<Integer> neighbors = peers.findNeighbors(Encounters.listEncounters(slice));
+    neighbors.addAll(router.findNeighbors());
+    for (int neighbor : neighbors) {
       ProcessLink link =
           new ProcessLink(
               config.timing(),
               clock,
               Math.max(initialGraceMillis, assignment.resumeTimeoutMillis()));
-      peers.addPeer(neighbor, new Peer(link, scheduler, devices, slice.durationMicros()));
+      Peer peer = new Peer(link, scheduler, devices, slice.durationMicros());
+      peer.setGroupChannel(router.createChannel(neighbor, link, scheduler));
+      peers.addPeer(neighbor, peer);
     }
     return new Components(
         config,
@@ -110,7 +125,8 @@ record Components(
         recorder,
         devices,
         peers,
-        scheduler);
+        scheduler,
+        slice.gatherings());
   }
 
   /**

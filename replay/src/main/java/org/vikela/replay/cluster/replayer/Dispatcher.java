@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Connection;
 
@@ -16,8 +18,13 @@ final class Dispatcher implements Connection.Listener<Message> {
   private final Map<Connection<Message>, Message> hellos = new ConcurrentHashMap<>();
   private final Components components;
   private final RunStatus status;
+  private final StatusGossip gossip;
+  private final PeerMonitor monitor;
+  private final Set<Message.MachineLost> losses = ConcurrentHashMap.newKeySet();
 
-  Dispatcher(Components components, RunStatus status) {
+  Dispatcher(Components components, RunStatus status, StatusGossip gossip, PeerMonitor monitor) {
+    this.gossip = gossip;
+    this.monitor = monitor;
     this.components = components;
     this.status = status;
   }
@@ -30,7 +37,7 @@ final class Dispatcher implements Connection.Listener<Message> {
 
   @Override
   public void onMessage(Connection<Message> connection, Message message) {
-    Message hello = hellos.computeIfAbsent(connection, key -> message);
+    Message hello = hellos.computeIfAbsent(connection, key -> checkHello(message));
     if (hello instanceof Message.HostHello host) {
       handleHostMessage(connection, host, message);
     } else if (hello instanceof Message.PeerHello peer) {
@@ -60,6 +67,33 @@ final class Dispatcher implements Connection.Listener<Message> {
                 }
               });
     }
+  }
+
+  /** Applies {@code loss} here and forwards it, also before the scheduler has started. */
+  void spreadLoss(Message.MachineLost loss) {
+    if (losses.add(loss)) {
+      hellos.forEach(
+          (connection, hello) -> {
+            if (hello instanceof Message.PeerHello) {
+              connection.send(loss);
+            }
+          });
+      status.recordLoss(loss.machine());
+      components.peers().runWhenStarted(() -> monitor.declareLost(loss.machine()));
+    }
+  }
+
+  /** Returns {@code hello}, or a substitute whose connection is ignored if it has other weights. */
+  private Message checkHello(Message hello) {
+    Topology topology = components.config().topology();
+    if (hello instanceof Message.PeerHello peer && !peer.weights().equals(topology.weights())) {
+      System.err.println(
+          "vikela: "
+              + topology.describeMachine(peer.replayer())
+              + " resumes another run, whose villages are placed differently");
+      return new Message.Weights(peer.weights());
+    }
+    return hello;
   }
 
   private void handleHostMessage(
@@ -117,6 +151,10 @@ final class Dispatcher implements Connection.Listener<Message> {
         components.clock().getJumps().startRecording();
       }
       adoptClock(clock.presentMicros());
+    } else if (message instanceof Message.Statuses news) {
+      news.statuses().forEach(gossip::mergeStatus);
+    } else if (message instanceof Message.MachineLost loss) {
+      spreadLoss(loss);
     } else if (message instanceof Message.History history) {
       components.recorder().accept(history.record());
     } else if (message instanceof Message.PeerHello) {

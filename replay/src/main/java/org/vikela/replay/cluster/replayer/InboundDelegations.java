@@ -75,6 +75,10 @@ final class InboundDelegations {
     }
   }
 
+  long findEarliestAwaitedMicros() {
+    return awaitedStays.stream().mapToLong(Stay::startMicros).min().orElse(Long.MAX_VALUE);
+  }
+
   void skipStay(Stay stay) {
     if (awaitedStays.remove(stay)) {
       scheduler.skipStay(stay);

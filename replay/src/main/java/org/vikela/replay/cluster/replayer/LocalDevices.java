@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.vikela.history.HistoryRecord;
@@ -34,6 +33,9 @@ final class LocalDevices implements HandsetDriver {
   /** The devices of one host process that share a connection. */
   record Shard(ProcessLink link, List<Integer> devices) {}
 
+  private record Logging(
+      CheckpointLog log, IntFunction<DeviceState> stateByDevice, LogSyncer syncer) {}
+
   private final RunSettings settings;
   private final ClockJumps jumps;
   private final Consumer<HistoryRecord> history;
@@ -42,18 +44,22 @@ final class LocalDevices implements HandsetDriver {
   private final Int2ObjectMap<Shard> shardsByDevice = new Int2ObjectOpenHashMap<>();
   private final HandsetDriver driver;
   private volatile @Nullable BooleanSupplier emptyBatteryHandler;
-  private final Map<ProcessLink, HandsetDriver> driversByLink = new HashMap<>();
-  private volatile Runnable progressSyncer = () -> {};
-  private volatile IntConsumer progressLogger = device -> {};
+  private final boolean paced;
+  private final ContactIndex contacts;
+  private volatile @Nullable Logging logging;
 
   LocalDevices(
       RunSettings settings,
+      boolean paced,
+      ContactIndex contacts,
       ClockJumps jumps,
       ParallelLoop loop,
       ThreadPlan threads,
       Consumer<HistoryRecord> history) {
     driver =
         new RoutingDriver(this::routeRequest, loop, threads.isPolling() ? POLLING_PART_COUNT : 1);
+    this.paced = paced;
+    this.contacts = contacts;
     this.jumps = jumps;
     this.settings = settings;
     this.history = history;
@@ -62,12 +68,6 @@ final class LocalDevices implements HandsetDriver {
   /** Called before any other thread uses this object. */
   void addShard(Shard shard, SyncPolicy syncPolicy) {
     shards.add(shard);
-    driversByLink.put(
-        shard.link(),
-        part -> {
-          progressSyncer.run();
-          return shard.link().stepHandsets(part);
-        });
     for (int device : shard.devices()) {
       logsByDevice.put(device, new StepLog(syncPolicy));
       shardsByDevice.put(device, shard);
@@ -83,9 +83,7 @@ final class LocalDevices implements HandsetDriver {
    * Has each device's state from {@code stateByDevice} appended to {@code log} ahead of its steps.
    */
   void startLogging(CheckpointLog log, IntFunction<DeviceState> stateByDevice) {
-    progressLogger =
-        device -> getLog(device).logProgress(stateByDevice.apply(device), settings, log);
-    progressSyncer = log::syncEntries;
+    logging = new Logging(log, stateByDevice, new LogSyncer(log));
   }
 
   Set<Integer> getDevices() {
@@ -103,6 +101,16 @@ final class LocalDevices implements HandsetDriver {
   /** See {@link StepLog#recoverState}. */
   DeviceState recoverState(DeviceState state) {
     return getLog(state.device()).recoverState(state, settings);
+  }
+
+  /** See {@link StepLog#boundState}. */
+  DeviceState boundState(DeviceState state) {
+    return getLog(state.device()).boundState(state, settings);
+  }
+
+  /** Returns the time of the latest request to {@code device}, or -1. */
+  long getStepMicros(int device) {
+    return getLog(device).getTimeMicros();
   }
 
   /** Notes that the device continues from {@code recovered}, with a reboot. */
@@ -133,8 +141,7 @@ final class LocalDevices implements HandsetDriver {
 
   @Override
   public CompletableFuture<List<HandsetReply>> stepHandsets(List<HandsetRequest> requests) {
-    return driver
-        .stepHandsets(requests)
+    return dispatchRequests(requests)
         .thenApply(
             replies -> {
               for (int index = 0; index < replies.size(); index++) {
@@ -145,17 +152,51 @@ final class LocalDevices implements HandsetDriver {
             });
   }
 
-  /** Logs {@code request}, and returns its host, or a driver that refuses it after a clock jump. */
+  /** Sends {@code requests} once the log covers them durably. */
+  private CompletableFuture<List<HandsetReply>> dispatchRequests(List<HandsetRequest> requests) {
+    requests.forEach(request -> getLog(request.device()).recordRequest(request));
+    Logging current = logging;
+    if (current == null) {
+      return driver.stepHandsets(requests);
+    }
+    long position = 0;
+    boolean hasExactEntry = false;
+    for (HandsetRequest request : requests) {
+      // A boot ends an outage, and a paced run's clients see each step, so neither has a margin.
+      boolean exact = paced || request.reboot();
+      hasExactEntry |= exact;
+      long idleMicros =
+          contacts.findContactMicros(request.device(), request.timeMicros()) - request.timeMicros();
+      position =
+          Math.max(
+              position,
+              getLog(request.device())
+                  .logProgress(
+                      request,
+                      current.stateByDevice().apply(request.device()),
+                      exact ? 0 : Lease.computeLengthMicros(idleMicros),
+                      settings,
+                      current.log()));
+    }
+    if (hasExactEntry) {
+      current.log().syncEntries();
+    }
+    return current.log().isSynced(position)
+        ? driver.stepHandsets(requests)
+        : CompletableFuture.completedFuture(requests)
+            .thenComposeAsync(driver::stepHandsets, current.syncer());
+  }
+
+  /** Returns the host of {@code request}, or a driver that refuses it after a clock jump. */
   private HandsetDriver routeRequest(HandsetRequest request) {
-    long previousMicros = getLog(request.device()).recordRequest(request);
-    progressLogger.accept(request.device());
+    long previousMicros = getLog(request.device()).getPreviousMicros();
     BooleanSupplier handler = emptyBatteryHandler;
     if (handler != null && request.reading().remainingJoules() <= 0 && handler.getAsBoolean()) {
       emptyBatteryHandler = null;
     }
     OptionalLong retryMicros = jumps.findRetryMicros(previousMicros, request);
     if (retryMicros.isEmpty()) {
-      return Objects.requireNonNull(driversByLink.get(getShard(request.device()).link()));
+      return getShard(request.device()).link();
     }
     HandsetReply refusal = new HandsetReply.Unavailable(retryMicros.getAsLong());
     return part -> CompletableFuture.completedFuture(Collections.nCopies(part.size(), refusal));

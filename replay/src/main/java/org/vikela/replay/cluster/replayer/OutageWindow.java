@@ -16,9 +16,15 @@ final class OutageWindow {
   private final Timing timing;
   private long firstMicros = Long.MAX_VALUE;
   private long elapsedMillis;
+  private boolean unlimited;
 
   OutageWindow(Timing timing) {
     this.timing = timing;
+  }
+
+  /** Makes the window cover the rest of the run. */
+  void removeLimit() {
+    unlimited = true;
   }
 
   void addElapsedMillis(int wallMillis) {
@@ -30,7 +36,7 @@ final class OutageWindow {
    * the window is left after that time. The result is negative for a time beyond the window.
    */
   long computeRemainingMicros(long startMicros) {
-    if (timing.isPaced()) {
+    if (unlimited || timing.isPaced()) {
       return Long.MAX_VALUE;
     }
     firstMicros = Math.min(firstMicros, startMicros);

@@ -87,6 +87,15 @@ final class OutboundDelegations {
     }
   }
 
+  /** Returns the time of the delegated device that is furthest behind. */
+  long findEarliestMicros() {
+    return delegationsByDevice.values().stream()
+        .map(delegation -> delegation.message().stay())
+        .mapToLong(stay -> Math.max(stay.startMicros(), devices.getStepMicros(stay.device())))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   void answerAwait(Stay stay) {
     if (!isDelegated(stay) && scheduler.hasPassed(stay)) {
       link.sendMessage(new Message.Skip(stay));

@@ -8,13 +8,17 @@ import org.vikela.replay.handset.HandsetReply;
 import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.scheduler.Scheduler;
 
-/** Another replayer with which this one shares an encounter. {@link Peers} serializes changes. */
+/**
+ * Another replayer with which this one shares an encounter or the router. {@link Peers} serializes
+ * changes.
+ */
 final class Peer {
   private final ProcessLink link;
   private final Scheduler scheduler;
   private final OutboundDelegations outbound;
   private final InboundDelegations inbound;
   private final long durationMicros;
+  private GroupChannel groups = GroupChannel.NONE;
   private volatile long sharedMicros;
   private volatile boolean done;
   private volatile boolean doneSent;
@@ -25,6 +29,11 @@ final class Peer {
     this.durationMicros = durationMicros;
     outbound = new OutboundDelegations(link, scheduler, devices);
     inbound = new InboundDelegations(link, scheduler, durationMicros);
+  }
+
+  /** Called before the first connection. */
+  void setGroupChannel(GroupChannel channel) {
+    groups = channel;
   }
 
   ProcessLink getLink() {
@@ -42,6 +51,11 @@ final class Peer {
   /** Returns the time of the latest step that either side asked of the other. */
   long getSharedMicros() {
     return sharedMicros;
+  }
+
+  /** Returns the earliest time at which a local device waits for this peer, or Long.MAX_VALUE. */
+  long findDependencyMicros() {
+    return Math.min(outbound.findEarliestMicros(), inbound.findEarliestAwaitedMicros());
   }
 
   void raiseSharedMicros(long timeMicros) {
@@ -78,12 +92,14 @@ final class Peer {
     done = false;
     doneSent = false;
     link.attachConnection(connection);
+    groups.onAttached();
     retryWaiting();
   }
 
   void dropConnection(boolean timedOut) {
     if (link.isConnected()) {
       link.dropConnection(timedOut);
+      groups.onDropped();
       inbound.revokeDelegations();
       outbound.reclaimDevices();
       retryWaiting();
@@ -94,6 +110,9 @@ final class Peer {
     link.countTick();
     if (link.isUnreachable()) {
       retryWaiting();
+    }
+    if (!link.isConnected()) {
+      groups.onDisconnectedTick(isDone());
     }
   }
 
@@ -122,6 +141,8 @@ final class Peer {
       scheduler.wakeParticipant(wake.stay(), wake.timeMicros());
     } else if (message instanceof Message.Done) {
       done = true;
+    } else {
+      groups.handleMessage(message);
     }
   }
 

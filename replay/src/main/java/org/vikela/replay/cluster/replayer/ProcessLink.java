@@ -60,6 +60,12 @@ final class ProcessLink implements HandsetDriver {
     return isUnreachable() && endMicros - startMicros < outage.computeRemainingMicros(startMicros);
   }
 
+  /** Returns how far the run may go from {@code startMicros} without the process. */
+  synchronized long findSkippableEndMicros(long startMicros) {
+    long remainingMicros = isUnreachable() ? outage.computeRemainingMicros(startMicros) : 0;
+    return startMicros + Math.max(0, Math.min(remainingMicros, Long.MAX_VALUE - startMicros));
+  }
+
   synchronized boolean isCurrent(Connection<Message> candidate) {
     return candidate.equals(connection);
   }
@@ -89,6 +95,12 @@ final class ProcessLink implements HandsetDriver {
       failed = takePendingSteps();
     }
     failed.forEach(step -> failStep(step, Micros.PER_SECOND));
+  }
+
+  /** Lets the run continue without the process, until the next connection. */
+  synchronized void stopWaiting() {
+    graceMillis = 0;
+    outage.removeLimit();
   }
 
   /** Counts one tick of the grace period or the outage, and fails the held steps that are due. */

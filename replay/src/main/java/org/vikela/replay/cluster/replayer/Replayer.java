@@ -1,12 +1,12 @@
 package org.vikela.replay.cluster.replayer;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.vikela.replay.cluster.config.ClusterConfig;
 import org.vikela.replay.cluster.config.Fingerprint;
@@ -17,6 +17,7 @@ import org.vikela.replay.cluster.protocol.LauncherChannel;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.cluster.transport.Transport;
+import org.vikela.replay.cluster.usage.Activity;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.scenario.ScenarioException;
 import org.vikela.scenario.ScenarioSource;
@@ -25,6 +26,7 @@ import org.vikela.scenario.io.ScenarioReader;
 /** The main class of a replayer process. */
 public final class Replayer {
   private static final int CHECKPOINT_TICKS = 10;
+  private static final int GOSSIP_TICKS = 20;
 
   /** In a new run, the first connections compete with every other process's start-up. */
   private static final int FIRST_CONNECTION_MILLIS = 60_000;
@@ -32,6 +34,8 @@ public final class Replayer {
   private final int index;
   private final Components components;
   private final RunStatus status;
+  private final StatusGossip gossip;
+  private final PeerMonitor monitor;
 
   private Replayer(Control.RunReplayer assignment, LauncherChannel launcher) throws IOException {
     ClusterConfig config = assignment.config();
@@ -50,6 +54,10 @@ public final class Replayer {
     }
     status =
         new RunStatus(components, index, source.getHeader().durationMicros(), saved.orElse(null));
+    gossip = new StatusGossip(components, index);
+    monitor =
+        new PeerMonitor(
+            config.topology(), components.peers(), text -> System.err.println("vikela: " + text));
   }
 
   /** Runs the replayer that the launcher assigns on standard input, until it says to stop. */
@@ -82,12 +90,19 @@ public final class Replayer {
   private int openConnections() throws IOException {
     Topology topology = components.config().topology();
     Transport<Message> transport =
-        Message.createTransport(components.config(), components.threads());
-    Dispatcher dispatcher = new Dispatcher(components, status);
-    InetSocketAddress address =
-        topology.isLoopbackOnly()
-            ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
-            : new InetSocketAddress(topology.resolveAddress(index).getPort());
+        Message.createTransport(components.config(), components.threads().spinNanos());
+    Dispatcher dispatcher = new Dispatcher(components, status, gossip, monitor);
+    DaemonThreads.startThread(
+        "losses",
+        () -> {
+          while (true) {
+            dispatcher.spreadLoss(
+                new Message.MachineLost(
+                    components.launcher().awaitLostMachine(),
+                    ThreadLocalRandom.current().nextLong()));
+          }
+        });
+    InetSocketAddress address = topology.resolveListeningAddress(index);
     int port = transport.acceptConnections(address, dispatcher).getLocalPort();
     for (int neighbor : components.peers().getPeersByReplayer().keySet()) {
       if (neighbor < index) {
@@ -127,19 +142,27 @@ public final class Replayer {
   }
 
   private void countTicks() {
-    while (true) {
+    ActivitySampler sampler = new ActivitySampler(components);
+    for (long tick = 0; ; tick++) {
       Threads.sleepMillis(ProcessLink.TICK_MILLIS);
       long presentMicros = components.clock().getPresentMicros();
       components.devices().countTick();
-      components.peers().runWithEachPeer(Peer::countTick);
+      components.peers().runWhenStarted(monitor::countTick);
       if (presentMicros > 0) {
         Message clock =
             new Message.Clock(presentMicros, components.clock().getJumps().isRecording());
         components.peers().runWithEachPeer(peer -> peer.getLink().sendMessage(clock));
       }
+      Activity activity =
+          CompletableFuture.supplyAsync(sampler::sampleActivity, components.peers()::runWhenStarted)
+              .join();
       components
           .launcher()
-          .sendReport(new Control.Progress(presentMicros, components.scheduler().getProgress()));
+          .sendReport(
+              new Control.Progress(presentMicros, components.scheduler().getProgress(), activity));
+      if (tick % GOSSIP_TICKS == 0) {
+        gossip.publishStatuses(activity);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.history.ReplayerDisk;
+import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Message;
 import org.vikela.replay.cluster.transport.Threads;
 import org.vikela.replay.scheduler.Scheduler;
@@ -28,6 +29,7 @@ final class RunStatus {
   private static final int REJOIN_WAIT_MILLIS = 1_000;
 
   private static final int POLL_MILLIS = 10;
+  private static final int START_LOG_INTERVAL_MILLIS = 60_000;
 
   private final Components components;
   private final int replayer;
@@ -36,6 +38,7 @@ final class RunStatus {
   private final Map<Integer, Message.PeerHello> firstHellos = new ConcurrentHashMap<>();
   private final CompletableFuture<Long> counterFloor = new CompletableFuture<>();
   private final Set<ReplayerDisk> knownDisks = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> lostMachines = ConcurrentHashMap.newKeySet();
   private Set<ReplayerDisk> savedDisks = Set.of();
   private volatile @Nullable Checkpoint checkpoint;
   private volatile boolean done;
@@ -72,12 +75,18 @@ final class RunStatus {
         presentMicros,
         listSharedMicros(),
         diskId,
-        current == null ? List.of() : current.initialDiskIds());
+        current == null ? List.of() : current.initialDiskIds(),
+        components.config().topology().weights());
   }
 
   void recordHello(Message.PeerHello hello) {
     knownDisks.add(new ReplayerDisk(hello.replayer(), hello.diskId()));
     firstHellos.putIfAbsent(hello.replayer(), hello);
+  }
+
+  /** Ends the wait of a new run for {@code machine}. */
+  void recordLoss(int machine) {
+    lostMachines.add(machine);
   }
 
   /** Blocks until the scheduler has started. */
@@ -134,7 +143,7 @@ final class RunStatus {
         new Checkpoint(
             Math.max(components.clock().getPresentMicros(), scheduler.getMinTimeMicros()),
             awaitCounterFloor(),
-            scheduler.listCheckpoints().stream().map(components.devices()::recoverState).toList(),
+            scheduler.listCheckpoints().stream().map(components.devices()::boundState).toList(),
             listSharedMicros(),
             components.devices().listOutageStarts(),
             Objects.requireNonNull(checkpoint).initialDiskIds(),
@@ -204,9 +213,11 @@ final class RunStatus {
   private void awaitPeers(int startTimeoutMillis) {
     Set<Integer> neighbors = components.peers().getPeersByReplayer().keySet();
     int remainingMillis = checkpoint != null ? REJOIN_WAIT_MILLIS : startTimeoutMillis;
-    for (;
-        remainingMillis > 0 && firstHellos.size() < neighbors.size();
-        remainingMillis -= POLL_MILLIS) {
+    for (; remainingMillis > 0 && !listAwaitedPeers().isEmpty(); remainingMillis -= POLL_MILLIS) {
+      if (remainingMillis % START_LOG_INTERVAL_MILLIS == 0
+          && remainingMillis < startTimeoutMillis) {
+        logAwaitedMachines();
+      }
       if (listRunningPeers().findAny().isPresent()) {
         remainingMillis =
             Math.min(remainingMillis, components.config().timing().failureTimeoutMillis());
@@ -219,6 +230,22 @@ final class RunStatus {
           "replayer " + replayer,
           "cannot reach any of replayers " + neighbors + "; check --hosts and repeat the command");
     }
+  }
+
+  private List<Integer> listAwaitedPeers() {
+    return components.peers().getPeersByReplayer().keySet().stream()
+        .filter(peer -> !firstHellos.containsKey(peer))
+        .filter(peer -> !lostMachines.contains(components.config().topology().getMachine(peer)))
+        .toList();
+  }
+
+  private void logAwaitedMachines() {
+    Topology topology = components.config().topology();
+    listAwaitedPeers().stream()
+        .filter(peer -> !topology.isLocal(peer))
+        .map(topology::describeMachine)
+        .distinct()
+        .forEach(machine -> System.err.println("vikela: waiting for " + machine + " to start"));
   }
 
   private long findStartMicros(@Nullable Checkpoint saved) {

@@ -28,27 +28,64 @@ final class StepLog {
   private final List<NumberedOperation> unsyncedOperations = new ArrayList<>();
 
   private long timeMicros = -1;
+  private long previousMicros = -1;
   private double remainingJoules;
   private long outageStartMicros = NO_OUTAGE;
+  private Lease lease = Lease.NONE;
+  private Lease previousLease = Lease.NONE;
 
   StepLog(SyncPolicy syncPolicy) {
     this.syncPolicy = syncPolicy;
   }
 
-  /** Returns the time of the previous request. */
-  synchronized long recordRequest(HandsetRequest request) {
-    long previousMicros = timeMicros;
+  synchronized void recordRequest(HandsetRequest request) {
+    previousMicros = timeMicros;
     timeMicros = request.timeMicros();
     remainingJoules = request.reading().remainingJoules();
+  }
+
+  /** Returns the time of the request before the latest. */
+  synchronized long getPreviousMicros() {
     return previousMicros;
   }
 
+  synchronized long getTimeMicros() {
+    return timeMicros;
+  }
+
   /**
-   * Appends the recovered {@code state} to {@code log}, so that a restart resumes after the latest
-   * request.
+   * Appends a lease to {@code log} once {@code request} is in the second half of the current one,
+   * so that the renewals of many devices share a sync.
+   *
+   * @param lengthMicros that of a new lease, or 0 to log the request itself, with no margin
+   * @return the log position that must be synced before the step
    */
-  synchronized void logProgress(DeviceState state, RunSettings settings, CheckpointLog log) {
-    log.appendEntry(recoverState(state, settings), findOutageStartMicros().orElse(-1));
+  synchronized long logProgress(
+      HandsetRequest request,
+      DeviceState state,
+      long lengthMicros,
+      RunSettings settings,
+      CheckpointLog log) {
+    boolean exact = lengthMicros == 0;
+    double leaseJoules = settings.radio().budget().joules() * Lease.BUDGET_SHARE;
+    if (exact || !lease.coversRequest(request, state, lengthMicros / 2, leaseJoules / 2)) {
+      previousLease = exact ? Lease.NONE : lease;
+      double gaugeJoules = request.reading().remainingJoules();
+      // A restart must not empty a battery that was not empty.
+      double marginJoules = exact ? 0 : Math.min(leaseJoules, Math.max(0, gaugeJoules / 2));
+      lease =
+          new Lease(
+              request.timeMicros(),
+              // Of two entries with one state, a restart takes the one that ends later.
+              Math.max(lease.endMicros() + 1, request.timeMicros() + lengthMicros),
+              gaugeJoules - marginJoules,
+              ChargePeriod.findPeriod(settings, state.device(), state.timeMicros()).endMicros(),
+              0);
+      lease =
+          lease.withPosition(
+              log.appendEntry(boundState(state, settings), findOutageStartMicros().orElse(-1)));
+    }
+    return (previousLease.coversRequest(request, state, 0, 0) ? previousLease : lease).position();
   }
 
   synchronized void beginOutage(long startMicros) {
@@ -95,11 +132,39 @@ final class StepLog {
    * that may have to run again.
    */
   synchronized DeviceState recoverState(DeviceState state, RunSettings settings) {
+    return advanceState(
+        state,
+        settings,
+        timeMicros >= state.timeMicros() ? timeMicros : -1,
+        remainingJoules,
+        timeMicros);
+  }
+
+  /** Returns {@link #recoverState} as if the device had used up its lease. */
+  synchronized DeviceState boundState(DeviceState state, RunSettings settings) {
+    return advanceState(
+        recoverState(state, settings),
+        settings,
+        lease.startMicros(),
+        lease.floorJoules(),
+        lease.endMicros());
+  }
+
+  /**
+   * The gauge's reading counts only if {@code gaugeMicros} is in the charge period of {@code
+   * state}.
+   */
+  private DeviceState advanceState(
+      DeviceState state,
+      RunSettings settings,
+      long gaugeMicros,
+      double gaugeJoules,
+      long lastStepMicros) {
     ChargePeriod period = ChargePeriod.findPeriod(settings, state.device(), state.timeMicros());
     LedgerState ledger = state.ledger();
     double missingJoules =
-        timeMicros >= state.timeMicros() && timeMicros < period.endMicros()
-            ? Math.max(0, period.budgetJoules() - remainingJoules - ledger.spentJoules())
+        gaugeMicros >= period.startMicros() && gaugeMicros < period.endMicros()
+            ? Math.max(0, period.budgetJoules() - gaugeJoules - ledger.spentJoules())
             : 0;
     LedgerState recovered =
         new LedgerState(
@@ -110,17 +175,21 @@ final class StepLog {
             ledger.silentMicros(),
             ledger.notScanningMicros(),
             ledger.wake(),
-            ledger.controlBytes());
+            ledger.controlBytes(),
+            ledger.uplinkBytes());
     return new DeviceState(
             state.device(),
             state.timeMicros(),
             addUnsyncedOperations(state.process()),
             state.radio(),
             recovered)
-        .suspendUntil(Math.max(timeMicros + 1, state.process().busyUntilMicros()));
+        .suspendUntil(Math.max(lastStepMicros + 1, state.process().busyUntilMicros()));
   }
 
   private ProcessState addUnsyncedOperations(ProcessState process) {
+    if (unsyncedOperations.isEmpty()) {
+      return process;
+    }
     List<NumberedOperation> operations =
         Stream.concat(unsyncedOperations.stream(), process.backlog().operations().stream())
             .distinct()

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
+import org.vikela.replay.cluster.usage.CpuMeter;
+import org.vikela.replay.cluster.usage.IoMeter;
 import org.vikela.runtime.driver.DaemonThreads;
 
 /**
@@ -30,6 +32,7 @@ public final class Connection<M> {
   private final SilenceDetector detector;
   private final int heartbeatMillis;
   private final FrameWriter writer;
+  private volatile boolean local;
 
   Connection(SocketChannel channel, RecordCodec<M> codec, int timeoutMillis, long spinNanos)
       throws IOException {
@@ -42,14 +45,19 @@ public final class Connection<M> {
 
   /** Encodes {@code message} and sends or queues it. Thread-safe; does nothing once closed. */
   public void send(M message) {
+    long startNanos = CpuMeter.TRANSPORT.beginSpan();
     synchronized (codec) {
-      writer.queueFrame(codec.encode(message));
+      byte[] frame = codec.encode(message);
+      IoMeter.PROCESS.countSentBytes(frame.length, !local);
+      writer.queueFrame(frame);
     }
+    CpuMeter.TRANSPORT.endSpan(startNanos);
     WriteCoalescer.getForCurrentThread().requestFlush(writer);
   }
 
   /** Counts CPU time of the local process {@code pid} as a heartbeat. */
   public void watchProcess(long pid) {
+    local = true;
     ProcessHandle.of(pid).ifPresent(detector::setPeerProcess);
   }
 
@@ -76,7 +84,10 @@ public final class Connection<M> {
           if (input.available() > 0) {
             coalescer.holdFrames();
           }
-          listener.onMessage(this, codec.decode(frame));
+          long startNanos = CpuMeter.TRANSPORT.beginSpan();
+          M message = codec.decode(frame);
+          CpuMeter.TRANSPORT.endSpan(startNanos);
+          listener.onMessage(this, message);
         }
       }
     } catch (IOException e) {

@@ -4,12 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.vikela.replay.cluster.usage.CpuMeter;
 
 /**
  * Writes length-prefixed frames to a non-blocking channel. The sender's own thread writes, which
@@ -19,12 +18,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class FrameWriter {
   private static final int RETRY_MILLIS = 1;
 
-  /** The JDK copies all of a heap buffer for each write, however little the socket accepts. */
-  private static final int MAX_SLICE_BYTES = 64 << 10;
-
-  private static final int MAX_SLICES_PER_WRITE = 32;
+  private static final int BUFFER_BYTES = 128 << 10;
 
   private final SocketChannel channel;
+
+  /** The bytes of the next write, which precede the backlog. */
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
   private final Deque<ByteBuffer> backlog = new ArrayDeque<>();
   private final Queue<byte[]> submitted = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean writing = new AtomicBoolean();
@@ -41,7 +41,9 @@ final class FrameWriter {
 
   void flushFrames() {
     while (!submitted.isEmpty() && writing.compareAndSet(false, true)) {
+      long startNanos = CpuMeter.TRANSPORT.beginSpan();
       writeSubmittedFrames();
+      CpuMeter.TRANSPORT.endSpan(startNanos);
       writing.set(false);
     }
   }
@@ -51,7 +53,7 @@ final class FrameWriter {
     try {
       while (!failed) {
         wait(flushBacklog() ? intervalMillis : RETRY_MILLIS);
-        if (backlog.isEmpty()) {
+        if (buffer.position() == 0) {
           queueFrame(new byte[0]);
           flushFrames();
         }
@@ -62,14 +64,11 @@ final class FrameWriter {
   }
 
   private synchronized void writeSubmittedFrames() {
-    boolean socketFull = !backlog.isEmpty();
+    boolean socketFull = buffer.position() > 0;
     for (byte[] payload = submitted.poll(); payload != null; payload = submitted.poll()) {
       if (!failed) {
         backlog.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, payload.length));
-        for (int offset = 0; offset < payload.length; offset += MAX_SLICE_BYTES) {
-          backlog.add(
-              ByteBuffer.wrap(payload, offset, Math.min(MAX_SLICE_BYTES, payload.length - offset)));
-        }
+        backlog.add(ByteBuffer.wrap(payload));
       }
     }
     if (!socketFull && !flushBacklog()) {
@@ -79,22 +78,32 @@ final class FrameWriter {
 
   private boolean flushBacklog() {
     try {
-      while (!backlog.isEmpty()) {
-        ByteBuffer[] slices = new ByteBuffer[Math.min(backlog.size(), MAX_SLICES_PER_WRITE)];
-        Iterator<ByteBuffer> iterator = backlog.iterator();
-        Arrays.setAll(slices, index -> iterator.next());
-        if (channel.write(slices) == 0) {
+      while (fillBuffer()) {
+        int writtenCount = channel.write(buffer.flip());
+        buffer.compact();
+        if (writtenCount == 0) {
           return false;
-        }
-        while (!backlog.isEmpty() && !backlog.element().hasRemaining()) {
-          backlog.remove();
         }
       }
     } catch (IOException e) {
       // The reader still delivers what has arrived, then sees the failure and closes the channel.
       failed = true;
       backlog.clear();
+      buffer.clear();
     }
     return true;
+  }
+
+  /** Moves bytes from the backlog to the buffer, and returns whether that has any. */
+  private boolean fillBuffer() {
+    while (buffer.hasRemaining() && !backlog.isEmpty()) {
+      ByteBuffer first = backlog.element();
+      int count = Math.min(buffer.remaining(), first.remaining());
+      buffer.put(first.slice(first.position(), count));
+      if (!first.position(first.position() + count).hasRemaining()) {
+        backlog.remove();
+      }
+    }
+    return buffer.position() > 0;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.vikela.replay.cluster.usage.CpuMeter;
 import org.vikela.replay.time.SpinWait;
 
 /**
@@ -51,7 +52,13 @@ final class SilenceDetector extends InputStream {
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
-    ByteBuffer target = ByteBuffer.wrap(buffer, offset, length);
+    long startNanos = CpuMeter.TRANSPORT.beginSpan();
+    int count = readBytes(ByteBuffer.wrap(buffer, offset, length));
+    CpuMeter.TRANSPORT.endSpan(startNanos);
+    return count;
+  }
+
+  private int readBytes(ByteBuffer target) throws IOException {
     long startNanos = System.nanoTime();
     for (int poll = 0; System.nanoTime() - startNanos < spinNanos; poll++) {
       // Unlike a read, selecting does not take the socket's lock from a sender.

@@ -7,9 +7,9 @@ import java.util.List;
  * Lets the frames that a reader thread sends in answer to a burst of messages share system calls. A
  * loopback write costs about as much as handling a message.
  */
-final class WriteCoalescer {
-  /** Bounds the delay of a frame to about half a millisecond. */
-  private static final int MAX_HELD_FRAME_COUNT = 24;
+public final class WriteCoalescer {
+  /** Bounds the delay of a frame to about a millisecond. */
+  private static final int MAX_HELD_FRAME_COUNT = 48;
 
   private static final ThreadLocal<WriteCoalescer> CURRENT =
       ThreadLocal.withInitial(WriteCoalescer::new);
@@ -23,6 +23,14 @@ final class WriteCoalescer {
 
   static WriteCoalescer getForCurrentThread() {
     return CURRENT.get();
+  }
+
+  /** Runs {@code action}, which must not block, with the frames that it sends coalesced. */
+  public static void runCoalesced(Runnable action) {
+    WriteCoalescer coalescer = getForCurrentThread();
+    coalescer.holdFrames();
+    action.run();
+    coalescer.releaseFrames();
   }
 
   /** Delays frames until {@link #releaseFrames}, which the thread must call before it blocks. */
@@ -41,6 +49,12 @@ final class WriteCoalescer {
     if (!holding || writers.size() >= MAX_HELD_FRAME_COUNT) {
       flushWriters();
     }
+  }
+
+  /** Leaves the held frames to whichever thread flushes {@code deferred}. */
+  void deferFrames(DeferredWrites deferred) {
+    writers.forEach(deferred::addWriter);
+    writers.clear();
   }
 
   private void flushWriters() {

@@ -1,7 +1,9 @@
 // Draws the village. Coordinates are CSS pixels, so that text keeps its size on a phone.
 
 /** Each village's direction from the map's centre. */
-const DIRECTIONS = { river: [-1, -1], centre: [1, -1], road: [0, 0], hill: [-1, 1], forest: [1, 1] };
+const DIRECTIONS = {
+  river: [-1, -1], server: [0.25, -1.4], centre: [1, -1], road: [0, 0], hill: [-1, 1], forest: [1, 1],
+};
 const DEVICE_STATES = {
   SAVED: "holder", COPIED: "holder", RECEIPT: "receipt", SHOWN: "delivered", CONFIRMED: "delivered",
 };
@@ -32,9 +34,10 @@ function createMarker(device, x, y, roleAngle) {
     x: Math.max(ROLE_MARGIN, Math.min(fitsOutward ? outwardX : x, map.clientWidth - ROLE_MARGIN)),
     y: y - (radius + 11) * (fitsOutward ? Math.cos(roleAngle) : 1),
   });
+  const symbol = device.id.match(/\d+$/)?.[0] ?? (device.role === "hub" ? "⇅" : "✚");
   link.append(
     createShape("circle", { cx: x, cy: y, r: radius }),
-    createShape("text", { class: "symbol", x, y }, device.id.match(/\d+$/)?.[0] ?? "✚"),
+    createShape("text", { class: "symbol", x, y }, symbol),
     createShape("text", { class: "name", x, y: y + radius + 11 }, isWorker ? "" : device.id));
   return { x, y, radius, link, role };
 }
@@ -49,7 +52,7 @@ export function layOutDevices(devices) {
     const x = width / 2 + directionX * (width * 0.42 - ringRadius);
     const y = height / 2 + 6 + directionY * (height / 2 - ringRadius - 34);
     const residents = devices.filter((device) => device.village === village);
-    const isHamlet = residents[0].role === "worker";
+    const isHamlet = residents[0]?.role === "worker";
     const distance = residents.length > 1 ? ringRadius : 0;
     // The first worker, whom every courier meets, faces the road.
     const firstAngle = isHamlet ? Math.atan2(-directionX, directionY / 5) : -Math.PI / 2;

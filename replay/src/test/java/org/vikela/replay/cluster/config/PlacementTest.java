@@ -43,6 +43,39 @@ class PlacementTest {
   }
 
   @Test
+  void machinesGetDevicesInProportionToTheirWeights() {
+    List<DeviceSpec> devices =
+        IntStream.range(0, 120)
+            .mapToObj(
+                index ->
+                    new DeviceSpec("id", "village-" + index / 2, "", 0, 0, OptionalLong.empty()))
+            .toList();
+    Placement placement = new Placement(devices, List.of(0, 30, 10, 0, 20, 0), 2);
+
+    int[] counts = new int[6];
+    IntStream.range(0, devices.size()).forEach(device -> counts[placement.getMachine(device)]++);
+
+    assertThat(counts).containsExactly(0, 60, 20, 0, 40, 0);
+  }
+
+  @Test
+  void fewVillagesForEachMachineAreBalancedBySize() {
+    int[] sizes = {9, 9, 10, 10, 1, 1, 1, 1, 10, 10, 9, 9};
+    List<DeviceSpec> devices = new ArrayList<>();
+    for (int village = 0; village < sizes.length; village++) {
+      for (int count = 0; count < sizes[village]; count++) {
+        devices.add(new DeviceSpec("id", "village-" + village, "", 0, 0, OptionalLong.empty()));
+      }
+    }
+    Placement placement = new Placement(devices, List.of(1, 1, 1, 0, 1, 1, 1, 1, 1), 1);
+
+    int[] counts = new int[9];
+    IntStream.range(0, devices.size()).forEach(device -> counts[placement.getMachine(device)]++);
+
+    assertThat(counts).containsExactly(10, 10, 10, 0, 10, 10, 10, 10, 10);
+  }
+
+  @Test
   void villagesStayWhole() {
     Placement placement = new Placement(DEVICES, 2, 2);
     assertThat(placement.packDevices(0, 100)).containsExactly(List.of(0, 22));

@@ -112,7 +112,8 @@ class ReplayerRecoveryTest {
     Peer peer = components.peers().getPeersByReplayer().get(0);
     peer.getOutboundDelegations()
         .delegateDevice(
-            new Stay(1, 0, DURATION_MICROS), new Handover(DeviceState.createInitial(1), List.of()));
+            new Stay(1, 0, DURATION_MICROS),
+            new Handover(DeviceState.createInitial(1), List.of(), List.of()));
 
     countTicks(peer, 25_000);
     assertThat(peer.isActive()).isTrue();
@@ -131,11 +132,13 @@ class ReplayerRecoveryTest {
     Peer arbiter = home.components().peers().getPeersByReplayer().get(0);
     Stay stay = new Stay(1, 0, DURATION_MICROS);
     DeviceState initial = DeviceState.createInitial(1);
-    arbiter.getOutboundDelegations().delegateDevice(stay, new Handover(initial, List.of()));
+    arbiter
+        .getOutboundDelegations()
+        .delegateDevice(stay, new Handover(initial, List.of(), List.of()));
     HandsetRequest boot =
         new HandsetRequest(1, 0, new Reading(0, 0, 0, 1), true, false, List.of(), List.of());
     arbiter.handleMessage(null, new Message.Step(1, List.of(boot)));
-    LedgerState ledger = new LedgerState(9, 5, 4, 1_000, 0, 0, initial.ledger().wake(), 7);
+    LedgerState ledger = new LedgerState(9, 5, 4, 1_000, 0, 0, initial.ledger().wake(), 7, 3);
 
     arbiter.handleMessage(
         null,
@@ -162,13 +165,32 @@ class ReplayerRecoveryTest {
   void deviceResumesAfterItsLastStepEvenIfThatStepSpentNoEnergy() throws IOException {
     Instance home = startHome();
     long stepMicros = advanceDevice(home, 1).timeMicros() + Micros.PER_SECOND;
-    HandsetRequest step =
-        new HandsetRequest(
-            1, stepMicros, new Reading(0, 0, 6_000, 1), false, false, List.of(), List.of());
-    assertThat(home.components().devices().stepHandsets(List.of(step))).isNotDone();
+    beginStep(home, stepMicros);
 
     assertThat(startHome().components().scheduler().getCheckpoint(1).getResumeMicros())
         .as("resume time after an idle step")
+        .isGreaterThan(stepMicros);
+  }
+
+  /** A checkpoint supersedes the lease's log entry, and the later step appends no other. */
+  @Test
+  void checkpointCoversTheRemainderOfALease() throws IOException {
+    Instance home = startHome();
+    DeviceState state = advanceDevice(home, 1);
+    beginStep(home, state.timeMicros() + Micros.PER_SECOND);
+    home.components().checkpointLog().syncEntries();
+    long checkpointMicros = state.timeMicros() + 2 * Micros.PER_SECOND;
+    home.components()
+        .scheduler()
+        .saveCheckpoint(
+            new Stay(1, 0, DURATION_MICROS),
+            new DeviceState(1, checkpointMicros, state.process(), state.radio(), state.ledger()));
+    assertThat(home.status().saveCheckpoint()).isTrue();
+    long stepMicros = checkpointMicros + Micros.PER_SECOND;
+
+    beginStep(home, stepMicros);
+
+    assertThat(startHome().components().scheduler().getCheckpoint(1).getResumeMicros())
         .isGreaterThan(stepMicros);
   }
 
@@ -225,7 +247,7 @@ class ReplayerRecoveryTest {
   private static DeviceState createState(int hour) {
     DeviceState initial = DeviceState.createInitial(1);
     LedgerState ledger =
-        new LedgerState(9 * hour, 5 * hour, 4 * hour, hour, 0, 0, initial.ledger().wake(), 7);
+        new LedgerState(9 * hour, 5 * hour, 4 * hour, hour, 0, 0, initial.ledger().wake(), 7, 3);
     return new DeviceState(1, hour * Micros.PER_HOUR, initial.process(), initial.radio(), ledger);
   }
 
@@ -238,6 +260,13 @@ class ReplayerRecoveryTest {
             1, state.timeMicros(), new Reading(0, 0, 6_000, 1), true, false, List.of(), List.of());
     assertThat(home.components().devices().stepHandsets(List.of(step))).isNotDone();
     return state;
+  }
+
+  private static void beginStep(Instance home, long stepMicros) {
+    HandsetRequest step =
+        new HandsetRequest(
+            1, stepMicros, new Reading(0, 0, 6_000, 1), false, false, List.of(), List.of());
+    assertThat(home.components().devices().stepHandsets(List.of(step))).isNotDone();
   }
 
   private Instance openReplayer(int replayer, String outputName) throws IOException {

@@ -18,18 +18,24 @@ final class TestReplayers {
 
   /** Returns the only replayer of the scenario in {@code directory}, with its output in run/. */
   static Components createComponents(Path directory, double speed) {
+    return createComponents(directory, speed, Topology.createLocal(1), Timing.START_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the first replayer of {@code topology}. */
+  static Components createComponents(
+      Path directory, double speed, Topology topology, int graceMillis) {
     ScenarioSource source = ScenarioReader.open(directory);
     ClusterConfig config =
         new ClusterConfig(
             directory.toString(),
             directory.resolve("run").toString(),
             RunSettings.resolve(source.getHeader(), Map.of(), 1),
-            Topology.createLocal(1),
+            topology,
             Timing.createDefault(speed),
             1,
             new Fingerprint(Map.of()));
     Control.RunReplayer assignment =
         new Control.RunReplayer(config, ThreadPlan.create(config, 1, 1, 1), 0, 0, 0, 0);
-    return Components.create(assignment, null, source, Timing.START_TIMEOUT_MILLIS);
+    return Components.create(assignment, null, source, graceMillis);
   }
 }

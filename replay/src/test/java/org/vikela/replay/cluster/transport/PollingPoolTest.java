@@ -2,6 +2,9 @@ package org.vikela.replay.cluster.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -22,6 +25,7 @@ class PollingPoolTest {
       AtomicIntegerArray runCounts = new AtomicIntegerArray(1 + round % 7);
       Semaphore finished = new Semaphore(0);
       pool.submitSteps(
+          round % 3,
           runCounts.length(),
           index -> {
             runCounts.incrementAndGet(index);
@@ -33,10 +37,25 @@ class PollingPoolTest {
   }
 
   @Test
+  void batchesRunByPriorityAndThenByArrival() throws InterruptedException {
+    PollingPool pool = new PollingPool(1, 1, 0);
+    Semaphore queued = new Semaphore(0);
+    BlockingQueue<String> order = new LinkedBlockingQueue<>();
+    pool.execute(queued::acquireUninterruptibly);
+    pool.submitSteps(2, 1, index -> order.add("late"));
+    pool.submitSteps(1, 1, index -> order.add("first"));
+    pool.submitSteps(1, 1, index -> order.add("second"));
+    queued.release();
+
+    assertThat(List.of(order.take(), order.take(), order.take()))
+        .containsExactly("first", "second", "late");
+  }
+
+  @Test
   void blockedWorkersAreReplaced() throws InterruptedException {
     PollingPool pool = new PollingPool(4, 1, 20_000);
     Phaser barrier = new Phaser(4);
-    pool.submitSteps(4, index -> pool.runBlocking(barrier::arriveAndAwaitAdvance));
+    pool.submitSteps(0, 4, index -> pool.runBlocking(barrier::arriveAndAwaitAdvance));
 
     assertThat(barrier.awaitAdvanceInterruptibly(0)).isEqualTo(1);
   }

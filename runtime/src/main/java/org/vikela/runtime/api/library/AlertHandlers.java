@@ -64,6 +64,16 @@ final class AlertHandlers {
     List<Alert> alerts =
         request.getDevice().query(services -> services.files().getAlerts().listUnopenedAlerts());
     ObjectNode json = Json.createObject().put("unopened_count", alerts.size());
+    List<Long> unseenIndexes =
+        request
+            .getDevice()
+            .query(
+                services ->
+                    services.messages().getLock().isLocked()
+                        ? List.<Long>of()
+                        : services.messages().getInbox().listUnseenIndexes());
+    json.put("unseen_count", unseenIndexes.size())
+        .put("last_unseen_index", unseenIndexes.stream().reduce(0L, Math::max));
     ArrayNode array = json.putArray("due");
     for (Alert alert : alerts) {
       if (!alert.rung()) {

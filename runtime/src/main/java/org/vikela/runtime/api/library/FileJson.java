@@ -1,6 +1,7 @@
 package org.vikela.runtime.api.library;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import org.vikela.core.file.model.FileId;
@@ -77,7 +78,8 @@ final class FileJson {
         .put("size_bytes", listing.sizeBytes())
         .put("course", listing.course())
         .put("language", listing.language())
-        .put("assigned", listing.assigned());
+        .put("assigned", listing.assigned())
+        .put("scope", listing.scope().name().toLowerCase(Locale.ROOT));
     if (!listing.contentKey().isEmpty()) {
       json.put("content_key", listing.contentKey());
     }

@@ -68,6 +68,10 @@ final class AnswerHandlers {
     if (!answers.instanceName().isEmpty()) {
       json.put("instance_name", answers.instanceName());
     }
+    String patient = answers.findPatient();
+    if (!patient.isEmpty()) {
+      json.put("patient", patient);
+    }
     if (answers.correction()) {
       json.put("is_correction", true);
     }

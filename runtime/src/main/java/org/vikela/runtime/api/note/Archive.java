@@ -6,6 +6,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -19,6 +24,7 @@ import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.QueueStatistics;
+import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.http.Request;
@@ -38,13 +44,16 @@ final class Archive {
    */
   private static final int NOTES_PER_ZIP = 10_000;
 
+  private static final int OUTPUT_BUFFER_BYTES = 128 << 10;
+  private static final int DEFLATER_BUFFER_BYTES = 8 << 10;
+
   private static final String COMMON_FIELDS =
       "author,retracts,retracted_by,form_withdrawal/publisher,form_withdrawal/reason,corrects,corrected_by";
   private static final String INBOX_FIELDS =
       "index,kind,received_at,sent_at,priority,sender,sender_name,sender_village,destination,"
           + "message_id,in_reply_to,read,answered,forwarded,accepted_as,"
           + COMMON_FIELDS
-          + ",disputed_by,rejected";
+          + ",disputed_by,rejected,missing_correction,origin/sender_name,origin_warning";
 
   private static final String OUTBOX_FIELDS =
       "index,state,saved_at,priority,destination,destination_name,message_id,in_reply_to,"
@@ -59,16 +68,18 @@ final class Archive {
   private final String name;
   private final long lastIndex;
   private final BatchReader reader;
+  private final AnswerReader answers;
 
   private Archive(DeviceAccess device, String name, long lastIndex, BatchReader reader) {
     this.device = device;
     this.name = name;
     this.lastIndex = lastIndex;
     this.reader = reader;
+    answers = new AnswerReader(device);
   }
 
   static Response exportArchive(Request request) throws IOException {
-    request.exchange().heap().reserveBytes(LogListing.MAX_BATCH_BYTES + Attachment.MAX_BYTES);
+    request.exchange().heap().reserveBytes(3L * LogListing.MAX_BATCH_BYTES + Attachment.MAX_BYTES);
     DeviceAccess device = request.getDevice();
     QueueStatistics counts = device.query(services -> services.messages().getStatistics());
     Archive inbox =
@@ -105,23 +116,28 @@ final class Archive {
   private void writeLog(ZipOutputStream zip, String fields, NoteTexts texts) throws IOException {
     try (ArchiveTable table =
         new ArchiveTable(openEntry(zip, name + ".csv"), List.of(fields.split(",")), texts)) {
-      visitNotes(0, lastIndex, table::writeNote);
+      visitNotes(0, lastIndex, note -> table.formatNote(addFormWithdrawal(note)), table::writeRow);
     }
     try (JsonGenerator json = Json.MAPPER.createGenerator(openEntry(zip, name + ".json"))) {
       json.useDefaultPrettyPrinter().writeStartArray();
-      visitNotes(0, lastIndex, note -> json.writeTree(note.json()));
+      visitNotes(0, lastIndex, note -> addFormWithdrawal(note).json(), json::writeTree);
     }
     if (lastIndex <= NOTES_PER_ZIP) {
-      visitNotes(0, lastIndex, note -> writeFiles(zip, note));
+      visitNotes(0, lastIndex, note -> note, note -> writeFiles(zip, note));
       return;
     }
+    zip.closeEntry();
+    // The parts are compressed already.
+    zip.setLevel(Deflater.NO_COMPRESSION);
     for (long afterIndex = 0; afterIndex < lastIndex; afterIndex += NOTES_PER_ZIP) {
       long endIndex = Math.min(lastIndex, afterIndex + NOTES_PER_ZIP);
       try (ZipOutputStream part =
           openZip(openEntry(zip, name + "-" + (afterIndex + 1) + "-" + endIndex + ".zip"))) {
-        visitNotes(afterIndex, endIndex, note -> writeFiles(part, note));
+        visitNotes(afterIndex, endIndex, note -> note, note -> writeFiles(part, note));
       }
     }
+    zip.closeEntry();
+    zip.setLevel(Deflater.BEST_SPEED);
   }
 
   private void writeFiles(ZipOutputStream zip, ArchivedNote note) throws IOException {
@@ -144,18 +160,32 @@ final class Archive {
     }
   }
 
-  private void visitNotes(long afterIndex, long endIndex, IOConsumer<ArchivedNote> visitor)
+  /** Another thread reads and formats the next batch while {@code writer} compresses this one. */
+  private <T> void visitNotes(
+      long afterIndex, long endIndex, Function<ArchivedNote, T> formatter, IOConsumer<T> writer)
       throws IOException {
-    for (long index = afterIndex; index < endIndex; ) {
-      RowBatch<ArchivedNote> batch = readBatch(index, endIndex);
-      for (ArchivedNote note : batch.rows()) {
-        visitor.accept(note);
+    ExecutorService executor =
+        Executors.newSingleThreadExecutor(new DaemonThreads("archive-reader"));
+    try {
+      RowBatch<T> batch = new RowBatch<>(List.of(), afterIndex);
+      while (!batch.rows().isEmpty() || batch.nextPosition() < endIndex) {
+        long position = batch.nextPosition();
+        CompletableFuture<RowBatch<T>> next =
+            CompletableFuture.supplyAsync(() -> readBatch(position, endIndex, formatter), executor);
+        for (T row : batch.rows()) {
+          writer.accept(row);
+        }
+        batch = next.join();
       }
-      index = batch.nextPosition();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      executor.shutdown();
     }
   }
 
-  private RowBatch<ArchivedNote> readBatch(long afterIndex, long endIndex) {
+  private <T> RowBatch<T> readBatch(
+      long afterIndex, long endIndex, Function<ArchivedNote, T> formatter) {
     RowBatch<ArchivedNote> batch =
         device.query(
             services ->
@@ -168,16 +198,24 @@ final class Archive {
                             .readBatch(services.messages(), index, 1)
                             .collect(Collectors.toList()),
                     ArchivedNote::json));
-    AnswerReader answers = new AnswerReader(device);
-    batch
-        .rows()
-        .forEach(note -> AnswerHandlers.putFormWithdrawal(note.json(), note.content(), answers));
-    return batch;
+    return new RowBatch<>(
+        batch.rows().stream().map(formatter).collect(Collectors.toList()), batch.nextPosition());
+  }
+
+  private ArchivedNote addFormWithdrawal(ArchivedNote note) {
+    AnswerHandlers.putFormWithdrawal(note.json(), note.content(), answers);
+    return note;
   }
 
   private static ZipOutputStream openZip(OutputStream output) {
     ZipOutputStream zip =
-        new ZipOutputStream(new BufferedOutputStream(CloseShieldOutputStream.wrap(output)));
+        new ZipOutputStream(
+            new BufferedOutputStream(CloseShieldOutputStream.wrap(output), OUTPUT_BUFFER_BYTES)) {
+          {
+            // The default of 512 bytes costs a native call each.
+            buf = new byte[DEFLATER_BUFFER_BYTES];
+          }
+        };
     zip.setLevel(Deflater.BEST_SPEED);
     return zip;
   }

@@ -1,8 +1,10 @@
 package org.vikela.runtime.api.note;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,22 +20,49 @@ final class ArchiveTable implements Closeable {
   private final NoteTexts texts;
   private final SpreadsheetWriter csv;
 
-  /** Writes the header: {@code fields} of each note's JSON, then its text and attachments. */
+  /**
+   * Writes the header: {@code fields} of each note's JSON, then its text, attachments and status.
+   */
   ArchiveTable(OutputStream output, List<String> fields, NoteTexts texts) throws IOException {
     this.fields = fields;
     this.texts = texts;
     csv = new SpreadsheetWriter(output);
-    writeRow(fields.stream().map(field -> field.replace('/', '_')), "text", "attachments");
+    writeRow(
+        formatRow(
+            fields.stream().map(field -> field.replace('/', '_')),
+            "text",
+            "attachments",
+            "status",
+            "instructions",
+            "follow_up_date"));
   }
 
-  void writeNote(ArchivedNote note) throws IOException {
-    writeRow(
+  List<String> formatNote(ArchivedNote note) {
+    return formatRow(
         fields.stream().map(field -> note.json().at("/" + field).asText("")),
         note.content() == null ? "" : texts.describeContent(note.content()),
         note.attachments().items().stream()
             .map(
                 item -> ArchivedNote.getFileName(item) + " (" + Json.formatEnum(item.state()) + ")")
-            .collect(Collectors.joining("\n")));
+            .collect(Collectors.joining("\n")),
+        note.json().at("/status/state").asText(),
+        joinStatements(note, "instructions"),
+        joinStatements(note, "follow_up_date"));
+  }
+
+  /** Returns {@code field} of each valid statement that has it. */
+  private static String joinStatements(ArchivedNote note, String field) {
+    List<String> values = new ArrayList<>();
+    for (JsonNode statement : note.json().at("/status/statements")) {
+      if (statement.has(field) && !statement.has("replaced_by")) {
+        values.add(statement.path(field).asText());
+      }
+    }
+    return String.join("\n", values);
+  }
+
+  void writeRow(List<String> cells) throws IOException {
+    csv.writeRow(cells.stream());
   }
 
   @Override
@@ -41,9 +70,10 @@ final class ArchiveTable implements Closeable {
     csv.close();
   }
 
-  private void writeRow(Stream<String> values, String text, String attachments) throws IOException {
-    csv.writeRow(
-        Stream.concat(values, Stream.of(text, attachments)).map(ArchiveTable::truncateCell));
+  private static List<String> formatRow(Stream<String> values, String... lastCells) {
+    return Stream.concat(values, Stream.of(lastCells))
+        .map(ArchiveTable::truncateCell)
+        .collect(Collectors.toList());
   }
 
   private static String truncateCell(String text) {

@@ -18,14 +18,22 @@ record ArchivedNote(ObjectNode json, @Nullable NoteContent content, AttachmentLi
   private static final int MAX_NAME_CODE_POINTS = 60;
 
   static ArchivedNote fromInbox(InboxEntry entry, Messages messages, Request request) {
-    return create(InboxJson.encodeEntry(entry), StoredNote.readReceived(entry, messages), request);
+    ObjectNode json = InboxJson.encodeEntry(entry);
+    StatusJson.putReceivedStatus(json, entry, messages);
+    InboxEntry.Message message = entry.message();
+    if (message != null) {
+      OnwardHandlers.putReceivedFields(json, message, messages);
+    }
+    return create(json, StoredNote.readReceived(entry, messages), request);
   }
 
   static ArchivedNote fromOutbox(OutboxEntry entry, Messages messages, Request request) {
     ObjectNode json = MessageJson.encodeOutboxEntry(entry, messages);
+    StatusJson.putExportedStatus(json, entry, messages);
     StoredNote note = StoredNote.readSent(entry.messageId(), messages);
     if (note.content() != null) {
       MessageJson.putContent(json, note.content());
+      OnwardHandlers.putOnwardFields(json, note.content(), messages);
     }
     return create(json, note, request);
   }

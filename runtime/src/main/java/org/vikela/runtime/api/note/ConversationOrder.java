@@ -109,6 +109,7 @@ final class ConversationOrder {
             .put("sent_at", Instant.ofEpochMilli(reply.sentWallMillis()).toString())
             .put("state", Json.formatEnum(reply.state()));
     MessageJson.putContent(encoded, reply.content());
+    OnwardHandlers.putOnwardFields(encoded, reply.content(), messages);
     if (reply.retractionId() != null) {
       encoded.put("retracted_by", MessageIds.format(reply.retractionId()));
     }

@@ -35,6 +35,9 @@ final class InboxHandlers {
                         afterIndex <= messages.getStatistics().inboxCount()
                             && epoch == messages.findInboxEpoch(afterIndex))
                 .orElse(true);
+    if (afterEpoch.isPresent() && request.parseQuery().findBoolean("acknowledge").orElse(true)) {
+      StatusHandlers.acknowledgeEntries(request, positionTest);
+    }
     LogListing.BatchReader reader = new InboxReader(request);
     return new LogListing("entries", QueueStatistics::inboxCount, positionTest, reader)
         .createResponse(request);
@@ -64,13 +67,16 @@ final class InboxHandlers {
 
   static Response getEntryById(Request request) {
     Long messageId = MessageIds.parse(request.getPathParameter("message_id"));
+    boolean withDeleted = request.parseQuery().getFlag("deleted");
     return createResponse(
         request,
         request
             .getDevice()
             .query(
                 services ->
-                    Optional.ofNullable(messageId).map(services.messages().getInbox()::findEntry))
+                    Optional.ofNullable(messageId)
+                        .map(services.messages().getInbox()::findEntryOrTombstone))
+            .filter(entry -> withDeleted || !entry.deleted())
             .orElseThrow(
                 () ->
                     new HttpException(
@@ -80,13 +86,15 @@ final class InboxHandlers {
   static Response markEntry(Request request) throws IOException {
     long index = parseIndex(request);
     Fields body =
-        request.parseJsonBody("read", "answered", "forwarded", "possibly_forwarded", "set_aside");
+        request.parseJsonBody(
+            "read", "answered", "forwarded", "possibly_forwarded", "set_aside", "failing");
     InboxMarks.Update update =
         new InboxMarks.Update(
             body.findBoolean("read").orElse(null),
             body.findBoolean("answered").orElse(null),
             body.findBoolean("forwarded").orElse(null),
-            parseSetAsideReason(body),
+            parseReason(body, "set_aside"),
+            parseReason(body, "failing"),
             body.getFlag("possibly_forwarded"));
     Long expectedMessageId = parseExpectedMessageId(request);
     boolean sawGap = request.parseQuery().getFlag("gap");
@@ -158,11 +166,8 @@ final class InboxHandlers {
     return changeEntry(request.getDevice(), request, index, change);
   }
 
-  private static InboxEntry changeEntry(
-      DeviceAccess device,
-      Request request,
-      long index,
-      Function<ReceivedNotes, InboxEntry> change) {
+  static <T> T changeEntry(
+      DeviceAccess device, Request request, long index, Function<ReceivedNotes, T> change) {
     Optional<Long> epoch = request.parseQuery().findInteger("device_epoch", 0);
     return device.call(
         services -> {
@@ -175,7 +180,7 @@ final class InboxHandlers {
         });
   }
 
-  private static @Nullable Long parseExpectedMessageId(Request request) {
+  static @Nullable Long parseExpectedMessageId(Request request) {
     String text = request.parseQuery().findText("message_id").orElse(null);
     Long messageId = text == null ? null : MessageIds.parse(text);
     if (text != null && messageId == null) {
@@ -184,12 +189,12 @@ final class InboxHandlers {
     return messageId;
   }
 
-  private static @Nullable String parseSetAsideReason(Fields body) {
-    if (body.isNullOrFalse("set_aside")) {
+  private static @Nullable String parseReason(Fields body, String markName) {
+    if (body.isNullOrFalse(markName)) {
       return "";
     }
     String reason =
-        body.findObject("set_aside", "reason").map(mark -> mark.getText("reason")).orElse(null);
+        body.findObject(markName, "reason").map(mark -> mark.getText("reason")).orElse(null);
     if (reason != null && reason.trim().isEmpty()) {
       throw HttpException.createBadRequest("reason must not be blank");
     }

@@ -24,6 +24,10 @@ final class InboxJson {
 
   static ObjectNode encodeEntry(InboxEntry entry, Messages messages, Request request) {
     ObjectNode json = encodeEntry(entry);
+    if (entry.mayHaveBeenMessage()) {
+      return json;
+    }
+    StatusJson.putReceivedStatus(json, entry, messages);
     Member replyAddress = messages.findReplyFacility(entry);
     if (replyAddress != null) {
       json.put("reply_to", replyAddress.enrolment().deviceId())
@@ -32,6 +36,9 @@ final class InboxJson {
     AttachmentList attachments = messages.getAttachments().listReceived(entry);
     AttachmentHandlers.putAttachments(json, attachments, request);
     InboxEntry.Message message = entry.message();
+    if (message != null) {
+      OnwardHandlers.putReceivedFields(json, message, messages);
+    }
     int initialCount = message == null ? 0 : message.content().attachments().size();
     for (int index = 0; index < attachments.items().size(); index++) {
       if (attachments.items().get(index).id().position() >= initialCount) {
@@ -43,7 +50,8 @@ final class InboxJson {
 
   /** Encodes {@code entry} without its attachments. */
   static ObjectNode encodeEntry(InboxEntry entry) {
-    boolean damaged = entry.kind() == InboxEntry.Kind.DAMAGED;
+    // The cursor rules of release 0.5.0 skip a repeat only if its predecessor is a damaged gap.
+    boolean damaged = entry.kind() == InboxEntry.Kind.DAMAGED || entry.mayHaveBeenMessage();
     Long messageId = damaged ? null : entry.messageId();
     ObjectNode json =
         Json.createObject()
@@ -65,7 +73,8 @@ final class InboxJson {
             .put("message_id", messageId == null ? null : MessageIds.format(messageId));
     putMarks(json, entry.marks());
     putLinks(json, entry);
-    InboxEntry.Message message = entry.message();
+    putDispute(json, entry);
+    InboxEntry.Message message = damaged ? null : entry.message();
     if (message == null) {
       if (damaged || entry.kind() == InboxEntry.Kind.GAP) {
         json.put("reason", damaged ? "damaged" : "expired");
@@ -95,6 +104,27 @@ final class InboxJson {
     }
     if (marks.setAsideReason() != null) {
       json.putObject("set_aside").put("reason", marks.setAsideReason());
+    } else if (marks.failingReason() != null) {
+      json.putObject("failing").put("reason", marks.failingReason());
+    }
+  }
+
+  /** A tombstone has these fields too, since a records system may still have its note. */
+  private static void putDispute(ObjectNode json, InboxEntry entry) {
+    InboxEntry.Dispute dispute = entry.dispute();
+    if (dispute != null && json.hasNonNull("message_id")) {
+      long decision = dispute.decision();
+      String name =
+          decision == 0
+              ? "disputed_by"
+              : decision % 2 == 1 ? "retracted_by" : "rejected_retraction";
+      putMessageId(json, name, dispute.retractionId());
+      if (decision != 0) {
+        json.put("retraction_decision", decision);
+      }
+    }
+    if (entry.undecided()) {
+      json.put("undecided", true);
     }
   }
 
@@ -128,14 +158,9 @@ final class InboxJson {
     }
     message.repeatIndexes().forEach(index -> json.withArray("repeated_as").add(index));
     putMessageId(json, "retracted_by", message.retractionId());
-    putMessageId(json, "disputed_by", message.disputedRetractionId());
-    putMessageId(json, "rejected_retraction", message.rejectedRetractionId());
     putMessageId(json, "corrected_by", message.correctionId());
     putMessageId(json, "missing_correction", message.missingCorrectionId());
     putMessageId(json, "disputed_correction", message.disputedCorrectionId());
-    if (message.retractionDecision() != 0) {
-      json.put("retraction_decision", message.retractionDecision());
-    }
     if (message.rejected()) {
       json.put("rejected", true);
     }

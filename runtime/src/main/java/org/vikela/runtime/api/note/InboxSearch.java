@@ -36,10 +36,12 @@ final class InboxSearch {
   private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * Where the terms of a query must be: anywhere, all in the note, or some in its sender's names.
+   * Where the terms of a query must be: anywhere, all in the patient's name, all in the note, or
+   * some in its sender's names.
    */
   private enum Scope {
     ANY,
+    PATIENT,
     CONTENT,
     SENDER
   }
@@ -47,17 +49,18 @@ final class InboxSearch {
   private final Request request;
   private final InboxFilter filter;
   private final TextQuery text;
+  private final Scope scope;
   private final long beforeIndex;
   private final long limit;
 
   private InboxSearch(Request request) {
     this.request = request;
     Fields query = request.parseQuery();
-    Scope scope = query.findEnum("match", Scope.class).orElse(Scope.ANY);
+    scope = query.findEnum("match", Scope.class).orElse(Scope.ANY);
     text =
         new TextQuery(
             query.findText("q").orElse(""),
-            scope != Scope.CONTENT,
+            scope == Scope.ANY || scope == Scope.SENDER,
             new AnswerReader(request.getDevice()));
     filter =
         new InboxFilter(
@@ -110,7 +113,7 @@ final class InboxSearch {
       InboxFilter.Batch batch = readBatch(position, text.isEmpty() ? remaining : Long.MAX_VALUE);
       List<InboxEntry> matches = new ArrayList<>();
       for (InboxEntry entry : batch.entries()) {
-        if (text.matchesEntry(entry)) {
+        if (scope == Scope.PATIENT ? text.matchesPatient(entry) : text.matchesEntry(entry)) {
           if (remaining-- == 0) {
             writeMatches(json, matches);
             return entry.index() + 1;
@@ -152,7 +155,7 @@ final class InboxSearch {
                     .messages()
                     .getInbox()
                     .searchEntries(
-                        filter, text.isEmpty() ? null : text::mayMatch, position, batchLimit));
+                        filter, text.isEmpty() ? null : text::testPage, position, batchLimit));
   }
 
   private static Optional<Predicate<Member>> createSenderTest(

@@ -1,7 +1,10 @@
 package org.vikela.runtime.api.note;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
@@ -19,11 +22,22 @@ final class MessageHandlers {
   private MessageHandlers() {}
 
   static Response sendMessage(Request request) throws IOException {
-    NoteRequest note = NoteParser.parseNote(request);
-    OutboxEntry entry =
+    List<NoteRequest> notes = NoteParser.parseNotes(request);
+    return createSavedResponse(
+        request,
         request
             .getDevice()
-            .call(services -> services.messages().send(note, request.getDevice().getLagMicros()));
+            .call(
+                services ->
+                    notes.stream()
+                        .map(
+                            note ->
+                                services.messages().send(note, request.getDevice().getLagMicros()))
+                        .collect(Collectors.toList())
+                        .get(0)));
+  }
+
+  static Response createSavedResponse(Request request, OutboxEntry entry) {
     return Response.fromJson(Status.CREATED, MessageJson.encodeSaved(entry))
         .setHeader(
             "Location",
@@ -43,18 +57,26 @@ final class MessageHandlers {
 
   static Response markMessage(Request request) throws IOException {
     long messageId = parseMessageId(request);
-    boolean dismissed =
-        request
-            .parseJsonBody("dismissed")
-            .findBoolean("dismissed")
-            .orElseThrow(() -> HttpException.createBadRequest("dismissed is required"));
+    Fields body = request.parseJsonBody("dismissed", "followed_up");
+    Optional<Boolean> dismissed = body.findBoolean("dismissed");
+    Optional<Boolean> followedUp = body.findBoolean("followed_up");
+    if (!dismissed.isPresent() && !followedUp.isPresent()) {
+      throw HttpException.createBadRequest("dismissed or followed_up is required");
+    }
     return createEntryResponse(
         request,
         request
             .getDevice()
             .call(
-                services ->
-                    Optional.ofNullable(services.messages().setDismissed(messageId, dismissed)))
+                services -> {
+                  Messages messages = services.messages();
+                  dismissed.ifPresent(value -> messages.setDismissed(messageId, value));
+                  OutboxEntry entry = messages.findOutboxEntry(messageId);
+                  if (entry != null && followedUp.isPresent()) {
+                    messages.getStatuses().setFollowedUp(entry, followedUp.get());
+                  }
+                  return Optional.ofNullable(entry);
+                })
             .orElseThrow(MessageHandlers::createNotFound));
   }
 
@@ -66,12 +88,7 @@ final class MessageHandlers {
   }
 
   static Response listOutbox(Request request) throws IOException {
-    Fields query = request.parseQuery();
-    OutboxReader reader =
-        new OutboxReader(
-            request,
-            query.findEnum("state", OutboxState.class).orElse(null),
-            query.getFlag("overdue"));
+    OutboxReader reader = new OutboxReader(request);
     return new LogListing(
             "messages", QueueStatistics::outboxCount, (messages, afterIndex) -> true, reader)
         .createResponse(request);

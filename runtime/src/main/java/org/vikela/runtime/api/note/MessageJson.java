@@ -3,6 +3,7 @@ package org.vikela.runtime.api.note;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import org.vikela.core.advice.Advice;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.AttachmentList;
@@ -70,6 +71,7 @@ final class MessageJson {
       json.put("corrected_by", MessageIds.format(correctionId));
     }
     putWhereabouts(json, entry, messages);
+    StatusJson.putSentStatus(json, entry, messages);
     if (entry.state() == OutboxState.SAVED) {
       ArrayNode delays = json.putArray("recent_receipt_delays_s");
       for (ReceiptDelay delay : messages.listReceiptDelays(entry.destination())) {
@@ -86,7 +88,12 @@ final class MessageJson {
   }
 
   static ObjectNode encodeWithContent(OutboxEntry entry, Messages messages, Request request) {
-    return putSentContent(encodeOutboxEntry(entry, messages), entry.messageId(), messages, request);
+    ObjectNode json = encodeOutboxEntry(entry, messages);
+    Advice advice = messages.getHandovers().findAdvice(entry);
+    if (advice != null) {
+      json.set("advice", encodeAdvice(advice));
+    }
+    return putSentContent(json, entry.messageId(), messages, request);
   }
 
   /** Adds the body and attachments of the sent note with {@code messageId}, if they are stored. */
@@ -98,6 +105,7 @@ final class MessageJson {
     StoredNote note = StoredNote.readSent(messageId, messages);
     if (note.content() != null) {
       putContent(json, note.content());
+      OnwardHandlers.putOnwardFields(json, note.content(), messages);
     }
     return AttachmentHandlers.putAttachments(json, note.attachments(), request);
   }
@@ -119,6 +127,28 @@ final class MessageJson {
       json.put("author", content.author());
     }
     json.put("body_base64", content.body());
+  }
+
+  private static ObjectNode encodeAdvice(Advice advice) {
+    ObjectNode json = Json.createObject();
+    ArrayNode visits = json.putArray("visits");
+    for (Advice.Visit visit : advice.visits()) {
+      visits
+          .addObject()
+          .put("reason", Json.formatEnum(visit.reason()))
+          .set("device", RosterJson.encodeMember(visit.device()));
+    }
+    Advice.LastSignal signal = advice.lastSignal();
+    if (signal != null) {
+      ObjectNode fields = json.putObject("last_signal");
+      if (signal.ageMicros() != null) {
+        fields.put("age_s", signal.ageMicros() / Micros.SECOND);
+      }
+      if (signal.nearDevice() != null) {
+        fields.set("near", RosterJson.encodeMember(signal.nearDevice()));
+      }
+    }
+    return json;
   }
 
   /** Adds what is known about the copies of {@code entry}, if it is in state {@code saved}. */

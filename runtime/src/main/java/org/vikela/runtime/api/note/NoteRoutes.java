@@ -42,6 +42,8 @@ public final class NoteRoutes {
           new Route("GET", "/v1/inbox/{index}", InboxHandlers::getEntry),
           new Route("PATCH", "/v1/inbox/{index}", InboxHandlers::markEntry),
           new Route("DELETE", "/v1/inbox/{index}", InboxHandlers::deleteEntry),
+          new Route("POST", "/v1/inbox/{index}/status", StatusHandlers::setStatus),
+          new Route("POST", "/v1/inbox/{index}/onward", OnwardHandlers::sendOnward),
           new Route("POST", "/v1/inbox/{index}/accept", InboxHandlers::acceptEntry),
           new Route(
               "POST", "/v1/inbox/{index}/accept-retraction", DecisionHandlers::acceptRetraction),

@@ -1,22 +1,23 @@
 package org.vikela.runtime.api.note;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.message.api.InboxEntry;
-import org.vikela.core.message.api.InboxFilter;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.runtime.driver.ChangeSignal;
 import org.vikela.runtime.driver.DaemonThreads;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.driver.DeviceUnavailableException;
 import org.vikela.runtime.search.Tokenizer;
 
-/** Computes the search digests of each full page of the inbox, on a thread of its own. */
+/** Computes the search index of each full page of the inbox, on a thread of its own. */
 public final class SearchIndexer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SearchIndexer.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMinutes(10);
+
+  /** Each device call may wait for a whole step, and its notes are on the heap together. */
+  private static final int NOTES_PER_CALL = 16;
 
   private final DeviceAccess device;
   private final ChangeSignal changes;
@@ -42,7 +43,7 @@ public final class SearchIndexer implements AutoCloseable {
   private void indexPages() {
     try {
       long pageIndex = countFullPages();
-      while (pageIndex > 0 && !hasDigests(pageIndex - 1)) {
+      while (pageIndex > 0 && !hasTerms(pageIndex - 1)) {
         pageIndex--;
       }
       while (!closed) {
@@ -59,35 +60,38 @@ public final class SearchIndexer implements AutoCloseable {
 
   private long countFullPages() {
     return device.query(services -> services.messages().getStatistics().inboxCount())
-        / InboxFilter.DIGESTS_PER_PAGE;
+        / TermPage.ENTRY_COUNT;
   }
 
-  private boolean hasDigests(long pageIndex) {
-    return device.query(services -> services.messages().getInbox().hasDigests(pageIndex));
+  private boolean hasTerms(long pageIndex) {
+    return device.query(services -> services.messages().getInbox().hasTerms(pageIndex));
   }
 
   private boolean waitForPage(long pageIndex) {
     return changes.waitUntil(
         () ->
             closed
-                || device.query(
-                    services -> services.messages().getInbox().canSaveDigests(pageIndex)),
+                || device.query(services -> services.messages().getInbox().canSaveTerms(pageIndex)),
         ready -> ready,
         RETRY_INTERVAL);
   }
 
   private void indexPage(long pageIndex) {
     Tokenizer tokenizer = new Tokenizer();
-    List<byte[]> digests = new ArrayList<>();
-    for (int offset = 0; offset < InboxFilter.DIGESTS_PER_PAGE; offset++) {
-      long afterIndex = pageIndex * InboxFilter.DIGESTS_PER_PAGE + offset;
-      digests.add(
-          device.query(services -> services.messages().readInbox(afterIndex, 1)).stream()
-              .findFirst()
-              .map(InboxEntry::message)
-              .map(message -> TextDigest.computeDigest(message, tokenizer))
-              .orElse(new byte[0]));
+    TermPage.Builder builder = new TermPage.Builder();
+    long pageStart = pageIndex * TermPage.ENTRY_COUNT;
+    for (int offset = 0; offset < TermPage.ENTRY_COUNT; offset += NOTES_PER_CALL) {
+      long afterIndex = pageStart + offset;
+      for (InboxEntry entry :
+          device.query(services -> services.messages().readInbox(afterIndex, NOTES_PER_CALL))) {
+        InboxEntry.Message message = entry.message();
+        if (message != null && entry.index() <= afterIndex + NOTES_PER_CALL) {
+          builder.addEntry(
+              (int) (entry.index() - pageStart - 1), NoteTerms.listTerms(message, tokenizer));
+        }
+      }
     }
-    device.run(services -> services.messages().getInbox().saveDigests(pageIndex, digests));
+    TermPage page = builder.createPage();
+    device.run(services -> services.messages().getInbox().saveTerms(pageIndex, page));
   }
 }

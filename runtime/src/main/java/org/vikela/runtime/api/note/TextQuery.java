@@ -10,13 +10,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.InboxFilter;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.TermPage;
 import org.vikela.runtime.odk.AnswerReader;
 import org.vikela.runtime.odk.Answers;
 import org.vikela.runtime.search.SearchTerm;
@@ -26,7 +30,7 @@ import org.vikela.runtime.search.Tokenizer;
 final class TextQuery {
   private static final int REPLACEMENT_CHARACTER = 0xfffd;
 
-  /** Testing more values against each digest would cost more than it saves. */
+  /** Testing more values against each page would cost more than it saves. */
   private static final int MAX_CHOICE_VALUES = 256;
 
   private final Tokenizer tokenizer = new Tokenizer();
@@ -42,8 +46,11 @@ final class TextQuery {
   private static final class Condition {
     final SearchTerm term;
 
-    /** The digest has all hashes of one of these. */
-    final List<int[]> hashSets = new ArrayList<>();
+    /** The id that the term may be. */
+    final @Nullable Long messageId;
+
+    /** The tokens of each of {@link #choiceValues}. */
+    final List<SearchTerm> choiceTerms = new ArrayList<>();
 
     /** The values of the choices from media files whose labels have the term. */
     final Set<String> choiceValues = new HashSet<>();
@@ -51,22 +58,24 @@ final class TextQuery {
     /** Whether a label may supply the term for a value that is not in {@link #choiceValues}. */
     boolean inLabel;
 
+    /** The result of {@link #selectEntries} for the latest page. */
+    long pageEntries;
+
     Condition(SearchTerm term) {
       this.term = term;
-      term.listSubstrings().map(TextDigest::hashSubstring).forEach(hashSets::add);
-      term.findSpellingKey().map(TextDigest::hashKey).ifPresent(hashSets::add);
-      if (MessageIds.parse(term.getJoinedTokens()) != null) {
-        hashSets.add(TextDigest.hashKey(term.getJoinedTokens()));
-      }
+      messageId = MessageIds.parse(term.getJoinedTokens());
     }
 
-    boolean mayHold(byte[] digest) {
-      for (int[] hashes : hashSets) {
-        if (TextDigest.mayContain(digest, hashes)) {
-          return true;
-        }
+    /** Returns a mask of the entries of {@code page} that may meet this condition. */
+    long selectEntries(TermPage page) {
+      long entries = term.selectEntries(page);
+      for (SearchTerm value : choiceTerms) {
+        entries |= value.selectEntriesWithTokens(page);
       }
-      return inLabel && TextDigest.isSubmission(digest);
+      if (messageId != null) {
+        entries |= page.findEqual(NoteTerms.encodeId(messageId));
+      }
+      return inLabel ? entries | page.findEqual(NoteTerms.SUBMISSION) : entries;
     }
   }
 
@@ -96,33 +105,51 @@ final class TextQuery {
     return listUnmetConditions(sender).size() < conditions.size();
   }
 
-  /** Returns false only if no note of {@code sender} with this {@link TextDigest} can match. */
-  boolean mayMatch(Member sender, byte[] digest) {
-    for (Condition condition : listUnmetConditions(sender)) {
-      if (!condition.mayHold(digest)) {
-        return false;
+  /** Implements {@link InboxFilter.TermTest}. The result is valid until the next call. */
+  BiPredicate<Member, Integer> testPage(TermPage page) {
+    conditions.forEach(condition -> condition.pageEntries = condition.selectEntries(page));
+    return (sender, offset) -> {
+      for (Condition condition : listUnmetConditions(sender)) {
+        if (((condition.pageEntries >>> offset) & 1) == 0) {
+          return false;
+        }
       }
-    }
-    return true;
+      return true;
+    };
   }
 
   boolean matchesEntry(InboxEntry entry) {
+    InboxEntry.Message message = entry.message();
+    return message == null
+        ? matchesNote(entry.sender(), 0, null)
+        : matchesNote(entry.sender(), message.messageId(), message.content());
+  }
+
+  /** Returns whether {@code entry} is a submission whose patient has every term. */
+  boolean matchesPatient(InboxEntry entry) {
+    NoteContent content = entry.message() == null ? null : entry.message().content();
+    List<Condition> missing = new ArrayList<>(conditions);
+    if (content != null
+        && NoteContent.isSubmissionType(content.contentType())
+        && mayHaveAnswers(missing, new String(content.body(), UTF_8))) {
+      answers
+          .readAnswers(content, null)
+          .ifPresent(found -> removeFound(missing, found.findPatient()));
+    }
+    return missing.isEmpty();
+  }
+
+  /** {@code party} is the sender of a received note, or the destination of a sent one. */
+  boolean matchesNote(Member party, long messageId, @Nullable NoteContent content) {
     if (isEmpty()) {
       return true;
     }
-    List<Condition> missing = new ArrayList<>(listUnmetConditions(entry.sender()));
-    InboxEntry.Message message = entry.message();
-    if (message != null && !missing.isEmpty()) {
-      missing.removeIf(
-          condition ->
-              Objects.equals(
-                  MessageIds.parse(condition.term.getJoinedTokens()), message.messageId()));
-      message
-          .content()
-          .attachments()
-          .forEach(attachment -> removeFound(missing, attachment.name()));
-      removeFound(missing, message.content().author());
-      searchBody(missing, message.content());
+    List<Condition> missing = new ArrayList<>(listUnmetConditions(party));
+    if (content != null && !missing.isEmpty()) {
+      missing.removeIf(condition -> Objects.equals(condition.messageId, messageId));
+      content.attachments().forEach(attachment -> removeFound(missing, attachment.name()));
+      removeFound(missing, content.author());
+      searchBody(missing, content);
     }
     return missing.isEmpty();
   }
@@ -134,8 +161,7 @@ final class TextQuery {
               if (condition.choiceValues.size() == MAX_CHOICE_VALUES) {
                 condition.inLabel = true;
               } else if (condition.choiceValues.add(choice.getKey())) {
-                condition.hashSets.add(
-                    TextDigest.hashSubstring(tokenizer.tokenizeText(choice.getKey())));
+                condition.choiceTerms.add(new SearchTerm(tokenizer.tokenizeText(choice.getKey())));
               }
             });
   }
@@ -189,7 +215,7 @@ final class TextQuery {
     }
   }
 
-  /** Each of an answer's choices is searched by itself, as the digest cannot have them joined. */
+  /** Each of an answer's choices is searched by itself, as the index cannot have them joined. */
   private void searchAnswers(List<Condition> missing, Answers submission) {
     for (Answers.Item item : submission.items()) {
       String value = item.value();

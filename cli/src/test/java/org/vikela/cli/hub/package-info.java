@@ -1,0 +1,2 @@
+/** A benchmark of hub processes under the load of thousands of devices. */
+package org.vikela.cli.hub;

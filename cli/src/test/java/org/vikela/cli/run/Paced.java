@@ -1,0 +1,16 @@
+package org.vikela.cli.run;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.Tag;
+
+/**
+ * Marks a test whose processes must keep pace with the wall clock. {@code .ci/run} starts these
+ * after all other tests have ended. See journal/bugs/wall-time-in-fault-tests.md.
+ */
+@Target({ElementType.TYPE, ElementType.METHOD})
+@Retention(RetentionPolicy.RUNTIME)
+@Tag("paced")
+public @interface Paced {}

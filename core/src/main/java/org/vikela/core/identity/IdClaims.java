@@ -1,0 +1,155 @@
+package org.vikela.core.identity;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
+
+/** Resolves a device id, which laptops that work apart can each enrol at an index of their own. */
+public record IdClaims(Roster roster) {
+  /** Rejects an id that two laptops gave to different workers, since a note could reach either. */
+  public void requireUnambiguousId(String id) {
+    if (isAmbiguous(id)) {
+      throw new RequestRejectedException(
+          Reason.CONFLICT,
+          "device_id '" + id + "' is enrolled for two workers; the coordinator must choose one");
+    }
+  }
+
+  /** Rejects a note that refers to one of {@code party}, if its id now means another worker. */
+  public void requireSameOwner(Member party) {
+    String id = party.enrolment().deviceId();
+    Member former = roster.findMember(party.index());
+    Member present = findMember(id);
+    if (former != null
+        && present != null
+        && !describeOwner(former.enrolment(), former.isFacility())
+            .equals(describeOwner(present.enrolment(), present.isFacility()))) {
+      throw new RequestRejectedException(
+          Reason.CONFLICT,
+          String.format(
+              "the earlier note is from or to '%s', and device_id '%s' now belongs to '%s'",
+              former.enrolment().name(), id, present.enrolment().name()));
+    }
+  }
+
+  /** Returns the latest enrolment of {@code deviceId}, among those in force if there are any. */
+  @Nullable Member findMember(String deviceId) {
+    List<Member> claims = listClaims(deviceId);
+    if (claims.size() <= 1) {
+      return claims.isEmpty() ? null : claims.get(0);
+    }
+    return Collections.max(
+        selectRightful(claims),
+        Comparator.comparing((Member claim) -> !claim.revoked())
+            .thenComparing(claim -> !roster.getHistory(claim.index()).isSuspended())
+            .thenComparing(this::compareEnrolment));
+  }
+
+  /** Returns an enrolled id with the {@link Names#getComparisonKey} of {@code deviceId}. */
+  @Nullable String findSpelling(String deviceId) {
+    String key = Names.getComparisonKey(deviceId);
+    return roster.getState().getMembers().listIndexes(deviceId).stream()
+        .map(index -> Objects.requireNonNull(roster.findMember(index)).enrolment().deviceId())
+        .filter(enrolledId -> Names.getComparisonKey(enrolledId).equals(key))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code deviceId} is in force for two names, and so may mean two workers. */
+  boolean isAmbiguous(String deviceId) {
+    List<Member> claims = listClaims(deviceId);
+    return claims.size() > 1
+        && selectRightful(claims).stream()
+                .filter(claim -> !claim.revoked())
+                .map(claim -> describeOwner(claim.enrolment(), claim.isFacility()))
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  /**
+   * Returns whether {@code deviceId} and a later spelling that differs only in case are both in
+   * force, and a coordinator has kept neither since.
+   */
+  boolean hasUnconfirmedVariant(String deviceId) {
+    Member own = findMember(deviceId);
+    if (own == null || own.revoked()) {
+      return false;
+    }
+    for (int index : roster.getState().getMembers().listIndexes(deviceId)) {
+      Member other = Objects.requireNonNull(roster.findMember(index));
+      String otherId = other.enrolment().deviceId();
+      if (!other.revoked()
+          && otherId.equalsIgnoreCase(deviceId)
+          && otherId.compareTo(deviceId) > 0
+          && !isConfirmedAfter(own, other)
+          && !isConfirmedAfter(other, own)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns what tells two holders of one id apart. A facility's name is its id by default. */
+  static String describeOwner(Enrolment enrolment, boolean isFacility) {
+    return Names.getComparisonKey(
+        isFacility
+            ? String.join("/", enrolment.name(), enrolment.village(), enrolment.district())
+            : enrolment.name());
+  }
+
+  /** Returns the state of {@code deviceId} at each of its indexes, in the order of those. */
+  List<Member> listClaims(String deviceId) {
+    List<Member> claims = new ArrayList<>();
+    for (int index : roster.getState().getMembers().listIndexes(deviceId)) {
+      Member member = Objects.requireNonNull(roster.findMember(index));
+      if (member.enrolment().deviceId().equals(deviceId)) {
+        claims.add(member);
+      } else {
+        roster.getHistory(index).listOtherClaims().stream()
+            .map(RosterEntry::getMember)
+            .filter(other -> other.enrolment().deviceId().equals(deviceId))
+            .max(Comparator.comparingInt(Member::version))
+            .ifPresent(other -> claims.add(other.markRevoked()));
+      }
+    }
+    return claims;
+  }
+
+  int compareEnrolment(Member first, Member second) {
+    int order = Integer.compare(getFirstEntry(first).version(), getFirstEntry(second).version());
+    return order != 0 ? order : Integer.compare(first.index(), second.index());
+  }
+
+  /** Omits what a delegated key has enrolled under an id in force that it must have known. */
+  private List<Member> selectRightful(List<Member> claims) {
+    return claims.stream()
+        .filter(claim -> claims.stream().noneMatch(other -> precedesSigner(other, claim)))
+        .collect(Collectors.toList());
+  }
+
+  private boolean precedesSigner(Member other, Member claim) {
+    Member first = getFirstEntry(claim);
+    return first.isDelegated()
+        && !other.revoked()
+        && !getFirstEntry(other).isDelegated()
+        && getFirstEntry(other).version()
+            < roster.getDelegations().getGrantEntry(first.delegationId()).getMember().version();
+  }
+
+  private boolean isConfirmedAfter(Member member, Member other) {
+    int otherVersion = getFirstEntry(other).version();
+    return roster.listEntries(member.index()).stream()
+        .anyMatch(entry -> entry.isConfirmation() && entry.getMember().version() >= otherVersion);
+  }
+
+  private Member getFirstEntry(Member member) {
+    return Objects.requireNonNull(roster.findMemberAt(member.index(), 0));
+  }
+}

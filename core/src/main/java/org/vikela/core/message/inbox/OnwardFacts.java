@@ -1,0 +1,180 @@
+package org.vikela.core.message.inbox;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.Onward;
+import org.vikela.core.message.api.ReferralState;
+import org.vikela.core.message.note.NoteEnvelope;
+import org.vikela.core.message.note.NoteHeader;
+
+/** What the members of a facility know about sending a received referral onward. */
+public final class OnwardFacts {
+  /**
+   * A note that passes a referral on.
+   *
+   * @param warningCode the code of the last warning that a member has sent about it, or 0
+   * @param warningDelivered whether that warning has a receipt
+   * @param recalled whether its sender has cancelled or retracted it
+   */
+  public record OnwardNote(
+      long messageId,
+      int destination,
+      long warningCode,
+      boolean warningDelivered,
+      boolean recalled) {}
+
+  private final InboxLog log;
+
+  OnwardFacts(InboxLog log) {
+    this.log = log;
+  }
+
+  /** Passes the id of each referral with an onward note to {@code listener}, when it changes. */
+  public void setChangeListener(LongConsumer listener) {
+    log.getWriter()
+        .addChangeListener(
+            record -> {
+              if (record.note() != null
+                  && !record.facts().listSubjects(Fact.ONWARD_NOTE).isEmpty()) {
+                listener.accept(record.messageId());
+              }
+            });
+  }
+
+  /** Returns whether the inbox has the note with {@code messageId}, or its tombstone. */
+  public boolean hasRecord(long messageId) {
+    return log.getRecords().findNote(messageId) != null;
+  }
+
+  /** Returns the header of the facility's note or tombstone with {@code referralId}. */
+  public @Nullable NoteHeader findHeader(long referralId) {
+    FacilityNotes.Note note = log.getFacilityNotes().findNote(referralId);
+    return note == null || !hasRecord(referralId) ? null : note.header();
+  }
+
+  /** Returns the {@link Onward} field of a received note, unless that is erased or quarantined. */
+  public @Nullable Onward findOnwardField(InboxRecord record) {
+    NoteEnvelope envelope = log.getPayloads().findEnvelope(record);
+    NoteContent content = envelope == null ? null : envelope.content();
+    return content == null || log.getResolver().isQuarantined(record) ? null : content.onward();
+  }
+
+  public List<OnwardNote> listNotes(long referralId) {
+    Facts facts = readFacts(referralId);
+    return facts.listSubjects(Fact.ONWARD_NOTE).stream()
+        .map(
+            id ->
+                new OnwardNote(
+                    id,
+                    (int) facts.getVersion(Fact.ONWARD_NOTE, id) - 1,
+                    facts.getVersion(Fact.ONWARD_WARNED, id) / 2,
+                    facts.getVersion(Fact.ONWARD_WARNED, id) % 2 == 1,
+                    facts.getVersion(Fact.ONWARD_RECALLED, id) > 0))
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the value of {@link Onward#origin} for a readable referral. */
+  public byte[] encodeOrigin(long referralId) {
+    InboxRecord record = requireRecord(referralId).record;
+    FacilityNotes.Note note = log.getFacilityNotes().findNote(referralId);
+    return OriginProof.encodeOrigin(
+        record.stream(),
+        note == null ? null : note.header(),
+        Objects.requireNonNull(log.getPayloads().findPayload(record)));
+  }
+
+  /** Returns the warning that the referral's present status calls for. It may be erased. */
+  public Onward.@Nullable Kind findWarning(long referralId) {
+    InboxRecord record = requireRecord(referralId).record;
+    NoteResolver.Status status = log.getResolver().resolveNote(record);
+    long code = record.facts().getVersion(Fact.ORIGIN_WARNING, referralId);
+    if (status.findRetractionId(NoteResolver.Verdict.APPLIED) != null) {
+      code = Onward.Kind.RETRACTED.getCode();
+    } else if (status.correctionId() != null || status.missingCorrectionId() != null) {
+      code = Math.max(code, Onward.Kind.CORRECTED.getCode());
+    } else if (status.findRetractionId(NoteResolver.Verdict.DISPUTED) != null
+        || status.disputedCorrectionId() != null) {
+      code = Math.max(code, Onward.Kind.DISPUTED.getCode());
+    }
+    return Onward.Kind.findByCode(code);
+  }
+
+  /** Returns the note that retracts the referral. */
+  public @Nullable Long findRetractionId(long referralId) {
+    return log.getResolver()
+        .resolveNote(requireRecord(referralId).record)
+        .findRetractionId(NoteResolver.Verdict.APPLIED);
+  }
+
+  /** Returns the latest note that replaces the referral. */
+  public @Nullable Long findCorrectionId(long referralId) {
+    return log.getResolver().resolveNote(requireRecord(referralId).record).correctionId();
+  }
+
+  /** Returns the time on the age clock since the facts of the referral last changed here. */
+  public long getUnchangedMicros(long referralId) {
+    return log.getAgeMicros() - requireRecord(referralId).changedMicros;
+  }
+
+  public boolean isAttachmentSent(long referralId, long onwardId, int position) {
+    return readFacts(referralId).getVersion(Fact.ONWARD_ATTACHMENT, onwardId + position) > 0;
+  }
+
+  /** Also states {@code SENT_ONWARD}, for the referral's sender. */
+  public void recordNote(long referralId, long onwardId, int destination, int authorIndex) {
+    log.getStatuses()
+        .mergeStatements(
+            requireRecord(referralId),
+            log.getStatuses()
+                .encodeSentOnward(onwardId, destination, authorIndex)
+                .withVersion(Fact.ONWARD_NOTE, onwardId, destination + 1L));
+  }
+
+  public void recordAttachment(long referralId, long onwardId, int position) {
+    mergeFact(referralId, Fact.ONWARD_ATTACHMENT, onwardId + position, 1);
+  }
+
+  public void recordWarning(
+      long referralId, long onwardId, Onward.Kind warning, boolean delivered) {
+    mergeFact(
+        referralId, Fact.ONWARD_WARNED, onwardId, 2L * warning.getCode() + (delivered ? 1 : 0));
+  }
+
+  /** Also corrects the statement of {@link #recordNote}. */
+  public void recordRecall(long referralId, OnwardNote note) {
+    log.getStatuses()
+        .mergeStatements(
+            requireRecord(referralId),
+            Facts.NONE
+                .withVersion(Fact.ONWARD_RECALLED, note.messageId, 1)
+                .withVersion(
+                    Fact.STATUS_REPLACED,
+                    StatusFacts.deriveId(note.messageId, note.destination),
+                    ReferralState.SEEN.getCode()));
+  }
+
+  /** Adds what the address with {@code statedAtIndex} has stated about its copy of the referral. */
+  public void mergeStatus(long referralId, int statedAtIndex, Facts facts) {
+    log.getStatuses()
+        .mergeStatements(
+            requireRecord(referralId), StatusFacts.encodeRelayed(facts, statedAtIndex));
+  }
+
+  Facts readFacts(long messageId) {
+    StoredRecord stored = log.getRecords().findNote(messageId);
+    return stored == null ? Facts.NONE : stored.record.facts();
+  }
+
+  void mergeFact(long messageId, Fact fact, long subject, long version) {
+    log.getEditor()
+        .mergeFacts(requireRecord(messageId), Facts.NONE.withVersion(fact, subject, version));
+  }
+
+  private StoredRecord requireRecord(long messageId) {
+    return Objects.requireNonNull(log.getRecords().findNote(messageId));
+  }
+}

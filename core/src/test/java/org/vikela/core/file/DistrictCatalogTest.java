@@ -1,0 +1,280 @@
+package org.vikela.core.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
+import static org.vikela.core.file.FileFixture.assertContent;
+import static org.vikela.core.file.FileFixture.assertRefused;
+import static org.vikela.core.file.FileFixture.callFiles;
+import static org.vikela.core.file.FileFixture.getInfo;
+import static org.vikela.core.file.FileFixture.getState;
+import static org.vikela.core.file.FileFixture.requestFile;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.Internals;
+import org.vikela.core.Services;
+import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.Alert;
+import org.vikela.core.file.model.Audience;
+import org.vikela.core.file.model.FileId;
+import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.kernel.RequestRejectedException.Reason;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.session.Session;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+class DistrictCatalogTest {
+  private static final List<Enrolment> ENROLMENTS =
+      List.of(
+          new Enrolment("office", "Office", "Nairobi", true, ""),
+          new Enrolment("siaya-clinic", "Clinic", "Ugunja", true, "Siaya"),
+          new Enrolment("amina", "Amina", "Sega", false, "Siaya"),
+          new Enrolment("akinyi", "Akinyi", "Yala", false, "siaya"),
+          new Enrolment("busia-clinic", "Clinic", "Nambale", true, "Busia"),
+          new Enrolment("juma", "Juma", "Butula", false, "Busia"));
+
+  private final TestNetwork network =
+      new TestNetwork(1, ENROLMENTS, FileFixture.createSettings(100 * CHUNK_BYTES));
+  private final FileFixture fixture = new FileFixture(network, FileFixture.FILE_SCALE);
+  private final TestAuthority authority = new TestAuthority(network);
+  private final TestDevice office = network.getDevice(0);
+  private final TestDevice siayaClinic = network.getDevice(1);
+  private final TestDevice amina = network.getDevice(2);
+  private final TestDevice akinyi = network.getDevice(3);
+  private final TestDevice busiaClinic = network.getDevice(4);
+  private final TestDevice juma = network.getDevice(5);
+
+  @Test
+  void deviceListsItsDistrictAndTheNation() {
+    TestFile national = fixture.publishFile(office, 1_000);
+    TestFile siaya = fixture.publishFile(siayaClinic, 1_000);
+    TestFile busia = fixture.publishFile(busiaClinic, 1_000);
+    requestFile(juma, national);
+
+    network.runSessions(busiaClinic, office, siayaClinic, amina, akinyi, juma, busiaClinic, juma);
+
+    assertThat(listIds(office)).containsExactlyInAnyOrder(national.id(), busia.id(), siaya.id());
+    assertThat(listIds(akinyi)).containsExactlyInAnyOrder(national.id(), siaya.id());
+    assertThat(listIds(juma)).containsExactlyInAnyOrder(national.id(), busia.id());
+    assertContent(juma, national);
+  }
+
+  @Test
+  void sessionAcrossABorderCostsTheSameWhateverTheDistrictsList() {
+    fixture.publishFile(office, 1_000);
+    network.runSessions(office, siayaClinic, busiaClinic, siayaClinic, busiaClinic);
+    long previousBytes = measureControlBytes(siayaClinic, busiaClinic);
+    for (int count = 0; count < 50; count++) {
+      fixture.publishFile(siayaClinic, 1_000);
+      fixture.publishFile(busiaClinic, 1_000);
+    }
+
+    assertThat(measureControlBytes(siayaClinic, busiaClinic)).isLessThan(previousBytes + 50);
+  }
+
+  @Test
+  void withdrawalInOneDistrictLeavesTheSameContentInAnother() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000, "chart.pdf");
+    fixture.publishFile(busiaClinic, file, "chart.pdf");
+    callFiles(siayaClinic, files -> files.withdrawFile(file.id()));
+    requestFile(office, file);
+
+    network.runSessions(amina, siayaClinic, office, busiaClinic, office, juma);
+
+    assertThat(getState(amina, file)).isEqualTo(FileState.WITHDRAWN);
+    assertThat(getState(busiaClinic, file)).isEqualTo(FileState.SAVED);
+    assertContent(office, file);
+
+    callFiles(office, files -> files.withdrawFile(file.id()));
+    network.runSessions(office, juma);
+
+    assertThat(getState(juma, file)).isEqualTo(FileState.WITHDRAWN);
+  }
+
+  @Test
+  void equalNamesConflictOnlyWhereADistrictSeesBoth() {
+    TestFile siaya = fixture.publishFile(siayaClinic, 1_000, "rota.pdf");
+    fixture.publishFile(busiaClinic, 1_000, "rota.pdf");
+    network.runSessions(siayaClinic, office, busiaClinic);
+    assertThat(getListing(office, siaya).concurrentIds()).isEmpty();
+
+    TestFile national = fixture.publishFile(office, 1_000, "rota.pdf");
+
+    assertThat(getListing(office, siaya).concurrentIds()).containsExactly(national.id());
+    assertThat(getListing(office, national).concurrentIds()).hasSize(2);
+  }
+
+  @Test
+  void titleFromBeforeTheDistrictsStaysNationalWithItsNextVersionAndMedia() {
+    TestFile first = fixture.publishFile(office, 1_000, "form.xml");
+    moveDevice(office, "Siaya");
+    TestFile image = fixture.publishFile(office, 1_000, "form-media/arm.png");
+    TestFile local = fixture.publishFile(office, 1_000, "minutes.pdf");
+    TestFile second =
+        fixture.publishFile(
+            office,
+            fixture.createFile(1_000),
+            new PublishOptions(
+                "form.xml",
+                PublishOptions.NO_EXPIRY,
+                1_000,
+                null,
+                false,
+                List.of("form-media/arm.png")));
+
+    network.runSessions(office, juma);
+
+    assertThat(getState(juma, first)).isEqualTo(FileState.REPLACED);
+    assertThat(listIds(juma)).contains(second.id(), image.id()).doesNotContain(local.id());
+  }
+
+  @Test
+  void assignmentToEveryoneBindsOnlyTheTitlesDistrict() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000);
+    callFiles(siayaClinic, files -> files.assignFile(file.id(), Audience.EVERYONE));
+
+    network.runSessions(amina, siayaClinic, office);
+
+    assertContent(amina, file);
+    assertThat(getListing(office, file).assignedTo()).isEqualTo(Audience.EVERYONE);
+    assertThat(office.read(Services::files).listAssignedItems()).isEmpty();
+    assertRefused(
+        office,
+        files -> files.assignFile(file.id(), new Audience(false, List.of("Butula"))),
+        Reason.INVALID,
+        "village 'Butula' is outside the title's district");
+  }
+
+  @Test
+  void alertLeavesItsDistrictUnlessAllItsVillagesAreThere() {
+    sendAlert(siayaClinic, "local", new Audience(false, List.of("Sega")));
+    network.runSessions(amina, siayaClinic, juma);
+    assertThat(juma.read(Services::files).isCatalogEmpty()).isTrue();
+
+    sendAlert(siayaClinic, "border", new Audience(false, List.of("Sega", "Butula")));
+    sendAlert(siayaClinic, "everyone", Audience.EVERYONE);
+    sendAlert(office, "national", Audience.EVERYONE);
+    network.runSessions(office, siayaClinic, amina, juma);
+
+    assertThat(listAlertTexts(juma)).containsExactlyInAnyOrder("border", "everyone", "national");
+    assertThat(listAlertTexts(amina)).hasSize(4);
+  }
+
+  @Test
+  void custodySurvivesAMoveAndRestoresALostPublisher() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000);
+    network.runSessions(siayaClinic, amina);
+    assertThat(getInfo(amina, file).custody()).isTrue();
+
+    moveDevice(amina, "Busia");
+    network.runFor(30 * Micros.DAY);
+    amina.boot();
+    network.runSessions(amina, juma, amina);
+
+    assertThat(getInfo(amina, file).custody()).isTrue();
+    assertThat(listIds(juma)).isEmpty();
+
+    requestFile(akinyi, file);
+    network.runSessions(akinyi, amina);
+
+    assertContent(akinyi, file);
+    assertThat(getInfo(akinyi, file).custody()).isTrue();
+  }
+
+  @Test
+  void formerDistrictsLogsAreDeletedWithItsLastCopy() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000);
+    network.runSessions(siayaClinic, amina);
+    moveDevice(amina, "Busia");
+    callFiles(siayaClinic, files -> files.withdrawFile(file.id()));
+
+    network.runSessions(amina, siayaClinic);
+    amina.boot();
+
+    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).isEmpty();
+    assertThat(FileFixture.listRows(amina, FileFixture.COPIES)).isEmpty();
+    assertThat(amina.read(Services::files).isCatalogConfirmed()).isTrue();
+
+    fixture.publishFile(busiaClinic, file);
+    requestFile(amina, file);
+    network.runSessions(busiaClinic, amina);
+
+    assertThat(getState(amina, file)).isEqualTo(FileState.COMPLETE);
+    assertThat(getInfo(amina, file).unconfirmed()).isFalse();
+  }
+
+  @Test
+  void twoSessionsThatEndInOneStepDeleteAFormerDistrictOnce() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000);
+    callFiles(siayaClinic, files -> files.withdrawFile(file.id()));
+    network.runSessions(siayaClinic, amina);
+    moveDevice(amina, "Busia");
+    network.getRadio().openLink(amina, juma);
+    network.getRadio().openLink(amina, busiaClinic);
+    network.runUntil(
+        () -> amina.read(Internals::getSessions).getOpenSessions().size() == 2, Micros.MINUTE);
+
+    amina.call(
+        services -> {
+          Internals.getSessions(services).getOpenSessions().forEach(Session::close);
+          return services;
+        });
+
+    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).isEmpty();
+    assertThat(amina.read(Services::files).isCatalogConfirmed()).isTrue();
+  }
+
+  @Test
+  void neighborAcrossABorderDoesNotConfirmARestoredCatalog() {
+    network.runSessions(amina, siayaClinic);
+    MemoryStore snapshot = amina.getStore().takeSnapshot();
+    fixture.publishFile(siayaClinic, 1_000);
+    network.runSessions(amina, siayaClinic);
+    amina.restoreDisk(snapshot);
+    amina.boot();
+
+    network.runSessions(amina, juma);
+    assertThat(amina.read(Services::files).isCatalogConfirmed()).isFalse();
+
+    network.runSessions(amina, siayaClinic);
+    assertThat(amina.read(Services::files).isCatalogConfirmed()).isTrue();
+  }
+
+  private long measureControlBytes(TestDevice first, TestDevice second) {
+    fixture.resetCounters();
+    network.runSessions(first, second);
+    return fixture.controlBytes;
+  }
+
+  private void moveDevice(TestDevice device, String district) {
+    authority.getAuthority().editMember(ENROLMENTS.get(device.getIndex()).withDistrict(district));
+    authority.pushRoster(network.getDevices().toArray(TestDevice[]::new));
+  }
+
+  private static FileInfo.Listing getListing(TestDevice device, TestFile file) {
+    return Objects.requireNonNull(getInfo(device, file).listing());
+  }
+
+  private static void sendAlert(TestDevice publisher, String text, Audience audience) {
+    callFiles(publisher, files -> files.getAlerts().sendAlert(text, audience, Micros.DAY));
+  }
+
+  private static List<String> listAlertTexts(TestDevice device) {
+    return device.read(services -> services.files().getAlerts().listAlerts()).stream()
+        .map(Alert::text)
+        .toList();
+  }
+
+  private static List<FileId> listIds(TestDevice device) {
+    return device.read(services -> services.files().listFiles()).stream()
+        .map(FileInfo::id)
+        .toList();
+  }
+}

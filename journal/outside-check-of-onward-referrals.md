@@ -1,0 +1,64 @@
+# The outside check, with onward referrals
+
+**Problem.** Sending onward was not in the fault workload, although a device then writes notes and statuses with no request.
+The evidence of two stalls had been lost, and one rule contradicted the manual.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where onward notes go | To devices of the ordinary workload, so all earlier rules apply to them. The clinic sends to the facility, and that to a single device, which gives two hops. | A hospital of its own needs no change to any rule, but tests no combination. |
+| What "at most once" counts | One note for each idempotency key, and one for a correction | One for each referral: two members who have not met may both send it. |
+| When an image may quarantine a note | It fenced with no disk loss, and just before had no entry for the note, nor for an uncancelled predecessor that the sender still had | The earlier rule required a note older than the backup, but no fence and no predecessor. My first replacement counted cancelled predecessors, which never get an entry, so it was vacuous. |
+
+## Runs
+
+On 32 shared cores, with a load average of 60 to 260, and of about 25 in the last three. The violations are those of the present 89 rules.
+No seed was recorded twice on this code, and no run lost or repeated a note outside [the stated risk](bugs/checker-ignores-loss-of-all-holders.md) of the last column.
+
+| Seed | Commit | Notes | Onward | Faults | Violations | Lost with all holders |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8047, upgrading | `d9e18b39` | 2,900 | 0 | 298 | 1 | 17 |
+| 8048 | `d9e18b39` | 2,775 | 0 | 276 | 1 | 0 |
+| 8050 | `d9e18b39` | 2,891 | 91 | 279 | 305 | 0 |
+| 8051, upgrading | `a040fe52` | | | | Not finished | |
+| 8052, upgrading | `96b73e19` | 3,041 | 26 | 292 | 8 | 0 |
+| 8053 | `6957fe07` | 3,113 | 145 | 275 | 32 | 1 |
+| 8054, upgrading | `f1c1f651` | 2,795 | 54 | 294 | 4 | 2 |
+| 8055 | `ed4a8d39` | 3,100 | 102 | 279 | 11 | 0 |
+| 8056 | `02f385b3` | 3,181 | 135 | 278 | 3 | 0 |
+| 8057, upgrading | `02f385b3` | 3,019 | 49 | 296 | 2 | 4 |
+| 8058, after the last fix | `8d440106` | 3,237 | 140 | 280 | 0 | 117 |
+
+Seeds 8047 and 8048 repeated none of [their earlier findings](outside-check-of-statuses-districts-and-gateways.md#runs), which depend on timing, so the new rule
+for quarantines has not seen those 17 cases. In 8051 a paused hub exited on SIGHUP at the moment when the shell that had started the run ended.
+
+| Seed | Violations | Cause | State |
+| --- | --- | --- | --- |
+| 8050, 8052, 8053 | 14, 6, 32 | An export lacked `onward` and `origin`. | Fixed in `f1c1f651` |
+| 8050 | 291 polls | One burst took a billed phone 9% over its budget, and 20% by its own count. | Fixed for outgoing batches |
+| 8054 | 3 | A retry of sending onward got 409 once its routine referral was deleted. | Fixed in `11cbb7fb` |
+| 8057 | 2 | A photo was added to an onward note that the hospital had deleted. Its disk kept the photo, which no entry lists, and the sender showed it as `delivered`. | [Fixed](bugs/deleted-note-keeps-late-photo.md) |
+| 8055 | 11 | A sender that was restored as an image never got its lost statuses again. Their authors never meet it, and may not have heard of its fence. | Open |
+| 8052 | 2 | A restored destination lists a retracted note's photos as `pending`, and their sender as `undeliverable`. | Open |
+| 8047 | 1 | A note stayed `pending` and got a loss warning after the facility had deleted it. The only member with one of its photos was replaced, perhaps before she finished a session. | Open |
+| 8054 | 1 | An upload got 503 from a reload just after a restore, for which the record shows no cause. | Open |
+| 8056 | 2 | A `confirmed` onward note became `pending` again when a photo was added to it. That is true, but the rule does not allow it. | Rule unchanged |
+| 8056 | 1 | The checker gave a continued entry, which the API lists as a gap, its last `retracted_by`. | False; rule unchanged |
+| 8048 | 1 | An outcome can arrive between a poll and its note's deletion. | Cannot be judged |
+
+The mixed fleet passed its 21 checks against 0.5.0 at `f1c1f651` and at `02f385b3`.
+
+## Changed rules
+
+Seven rules are new. These earlier ones changed, after a run had shown each case or in advance of it.
+
+| Rule | Change | Reason |
+| --- | --- | --- |
+| Content, retractions, statuses | A device's own onward notes, retractions and relayed statements need a cause in the referral. | No call requests them. |
+| Repeats | It skips onward notes. | A new rule counts those. |
+| Attachments, posts | They are matched by name, and an onward note can gain them in any order. An empty body has no digest. | 8050, 8052, 8055 and 8057. The checker failed on the first and the last. |
+| Status deliveries | Any member can take an outcome of an onward note. | She passes it on (8050). |
+| Corrections of statuses | A passed-on retraction that is later disputed undoes `sent_onward`. A relayed outcome cannot be corrected, and blocks no other. | 8050 and 8053 |
+| Duplicates | An entry can be accepted between two pages of one poll. | That gave 37 false violations in 8053. |
+| Erasure | It is judged for each node, covers relayed instructions, and allows a photo that came in a reply of its own. | An onward note has its referral's content (8054). |

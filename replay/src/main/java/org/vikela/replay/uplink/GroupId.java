@@ -1,0 +1,4 @@
+package org.vikela.replay.uplink;
+
+/** Names a group by the first stay of its encounter. */
+public record GroupId(int device, long startMicros) {}

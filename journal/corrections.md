@@ -17,11 +17,25 @@ by its idempotency key, which is a hash of its instance id. The ids are not part
 other versions, and a form that 0.5.0 saved must still equal its retry. A corrected note cannot be sent again, because that copy would
 arrive after the correction and look current. A cancelled correction never left, so it replaces nothing.
 
-**Phones on 0.5.0.** Their edits name no message id. At first the clinic marked only the edit, and its original still looked valid. Now `FormEdits`
-uses the second option for them: in the commit that appends an edit, it compares its `deprecatedID` with the sender's notes, and states the link
-as a fact of both records. An index of every instance id would cost a row for each form, and lack the migrated ones. Only edits have a row, by which an original
-that arrives later is found. On real nodes, a 0.5.0 carrier relayed a correction intact, and a 0.5.0 clinic
-showed it as an ordinary note.
+**At the destination.** "No closure" was a wrong guess: a sender lists only what it remembers, and the forwarder saw only the first id. Sender, inbox and
+forwarder each had their own idea of a referral's versions. Now `VersionGraph` defines them, and the API lists them as `replaces`.
 
-**Not solved.** An encrypted edit hides its `deprecatedID`. If the device refused the version that an edit names, the edit is marked
-but not linked. So is a 0.5.0 edit of a version that the clinic never got or has erased.
+- Notes with one `instanceID` or request digest are copies of one version. Message ids and `deprecatedID` are edges. The order is topological, and then by
+  first send, so it does not depend on arrival. An edge that would close a cycle is dropped.
+- Each record keeps digests of both ids, so a tombstone still links. That replaced a scan of the sender's notes for each unlinked edit.
+  A backfill adds them to the records of earlier releases, 64 in a step.
+- Only applied notes connect. Otherwise a stolen phone could name two referrals in one correction, and the later would hide the earlier.
+- Two edits of one absent `deprecatedID` are not connected. A form with a constant one would hide all of a worker's earlier referrals.
+- A facility's note has only versions with its own address, as all its members must agree.
+
+**An edit before its original.** ODK Collect can submit edit 2 before edit 1. Nothing links edit 2 to the original until edit 1 comes, and a records
+system then has two records for good.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse until the original is known, as ODK Central does | Loses the correction if the original never comes |
+| Hold it in the forwarder | The inbox still shows two referrals, and the edit can go to the wrong clinic |
+| Refuse once, and accept the retry | Chosen. Not for urgent edits, nor for a phone that has lost its outbox. |
+
+**Not solved.** An encrypted edit hides its `deprecatedID`. Two versions stay unlinked while the destination lacks the one between them and the sender has
+forgotten it. If a form is valid at two destinations, its edit goes only to the later one. Beyond 256 notes of one referral, only the nearest are ordered.

@@ -36,7 +36,7 @@ paths:
                 in_reply_to: {type: string, description: The message_id of a note in this device's inbox or outbox}
                 copy_to: {type: string, description: "A second destination, whose own note is saved in the same commit. Not with resend_of or corrects"}
                 resend_of: {type: string, description: "The message_id of a sent note that this one replaces, at most once. Its author, in_reply_to and attachments apply unless the request has its own"}
-                corrects: {type: string, description: "The message_id of a sent note that this one replaces, with its resends and other corrections. Those can then not be sent again. Not with resend_of, which inherits it"}
+                corrects: {type: string, description: "The message_id of a sent note that this one replaces, with its resends and other corrections. Those can then not be sent again. Not with resend_of, which inherits it. If that note is valid only at another destination, the answer is 409 other_destination"}
                 attachments:
                   type: array
                   maxItems: 32
@@ -1706,8 +1706,9 @@ components:
         disputed_correction: {type: string, description: The message_id of a quarantined, undecided correction of this note}
         rejected: {const: true, description: A person has rejected this note or retraction}
         corrected_by: {type: string, description: The message_id of the latest note that replaces this one}
+        replaces: {type: array, items: {type: string}, description: "The message_ids of all earlier versions that this note replaces, the latest first, and then those that are quarantined or never arrived. It grows if one arrives late, and a tombstone keeps it"}
         origin_warning: {enum: [disputed, corrected, retracted], description: The facility that sent this note onward has reported that change of the original}
-        missing_correction: {type: string, description: "The message_id of a correction of this note that was held back, and is not in this inbox"}
+        missing_correction: {type: string, description: "The message_id of a correction of this note that was held back or is with a colleague, and is not in this inbox"}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
         direction: {enum: [in], description: In a conversation only}

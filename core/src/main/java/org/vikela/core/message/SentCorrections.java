@@ -4,11 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -49,20 +53,65 @@ public final class SentCorrections {
 
   /**
    * Returns the id of the latest note that replaces the sent note {@code messageId} at its
-   * destination. A cancelled correction replaces nothing.
+   * destination, or anywhere if it cannot arrive there. A cancelled correction replaces nothing.
    */
   public @Nullable Long findCorrectionId(long messageId) {
-    List<Long> correctionIds = readIds(messageId, CORRECTION_TAG);
-    OutboxEntry original = correctionIds.isEmpty() ? null : log.findEntry(messageId);
-    for (int i = correctionIds.size() - 1; original != null && i >= 0; i--) {
-      OutboxEntry correction = log.findEntry(correctionIds.get(i));
-      if (correction != null
-          && correction.state() != OutboxState.CANCELLED
-          && Objects.equals(findDestination(correction), findDestination(original))) {
-        return correction.messageId();
+    return findLatestCorrectionId(
+        messageId,
+        correction -> {
+          OutboxEntry original = log.findEntry(messageId);
+          return original != null
+              && (!mayArrive(original)
+                  || Objects.equals(findDestination(correction), findDestination(original)));
+        });
+  }
+
+  /** As {@link #findCorrectionId}, for any destination. Such a note is not sent again. */
+  public @Nullable Long findReplacementId(long messageId) {
+    return findLatestCorrectionId(messageId, correction -> true);
+  }
+
+  /** Returns the notes that resends and corrections connect with a note, and it, newest first. */
+  public List<OutboxEntry> listVersions(long messageId) {
+    Map<Long, OutboxEntry> versions = new HashMap<>();
+    Deque<Long> pendingIds = new ArrayDeque<>(List.of(messageId));
+    while (!pendingIds.isEmpty()) {
+      long id = pendingIds.remove();
+      OutboxEntry version = versions.containsKey(id) ? null : log.findEntry(id);
+      if (version != null) {
+        versions.put(id, version);
+        List<Long> linkedIds = new ArrayList<>(readIds(id, CORRECTED_TAG));
+        linkedIds.addAll(readIds(id, CORRECTION_TAG));
+        pendingIds.addAll(linkedIds);
+        // This reads the whole outbox, and a correction's links already cover the earlier resends.
+        OutboxEntry resent = linkedIds.isEmpty() ? log.findResentEntry(version) : null;
+        if (resent != null) {
+          pendingIds.add(resent.messageId());
+        }
+        if (version.resentAs() != null) {
+          pendingIds.add(version.resentAs());
+        }
       }
     }
-    return null;
+    return versions.values().stream()
+        .sorted(Comparator.comparingLong(version -> -version.index()))
+        .collect(Collectors.toList());
+  }
+
+  /**
+   * Returns the versions of a note that a destination may come to show as valid, newest first:
+   * those that are not recalled, and that no delivered note replaces.
+   */
+  public List<OutboxEntry> listValidVersions(long messageId) {
+    return listVersions(messageId).stream()
+        .filter(version -> mayArrive(version) && !version.isRecalled())
+        .filter(version -> !version.destination().revoked() && !hasDeliveredCorrection(version))
+        .collect(Collectors.toList());
+  }
+
+  /** Returns the version of a note whose destination an edit should get, if there is one. */
+  public @Nullable OutboxEntry findCurrentVersion(long messageId) {
+    return listCurrentVersions(listVersions(messageId)).stream().findFirst().orElse(null);
   }
 
   /**
@@ -84,14 +133,12 @@ public final class SentCorrections {
       }
       return request;
     } else if (resendOf == null) {
-      return correctedIds.isEmpty()
-          ? request
-          : request.withCorrectedIds(listVersionIds(correctedIds.get(0)));
+      return correctedIds.isEmpty() ? request : request.withCorrectedIds(listReplacedIds(request));
     } else if (!correctedIds.isEmpty()) {
       throw new RequestRejectedException(
           Reason.INVALID, "corrects and resend_of are mutually exclusive");
     }
-    Long correctionId = findCorrectionId(resendOf);
+    Long correctionId = findReplacementId(resendOf);
     if (correctionId != null) {
       throw new RequestRejectedException(
           Reason.CONFLICT,
@@ -118,10 +165,11 @@ public final class SentCorrections {
   }
 
   /**
-   * Returns {@code messageId}, and then the notes that resends and corrections connect with it,
-   * newest first. The destination may have any subset of them.
+   * Returns the note that {@code request} corrects, and then its other versions, newest first. The
+   * destination may have any subset of them.
    */
-  private List<Long> listVersionIds(long messageId) {
+  private List<Long> listReplacedIds(NoteRequest request) {
+    long messageId = request.correctedIds().get(0);
     if (log.findEntry(messageId) == null || log.isRetraction(messageId)) {
       throw new RequestRejectedException(
           Reason.INVALID,
@@ -129,31 +177,72 @@ public final class SentCorrections {
               + MessageIds.format(messageId)
               + " is a retraction, or is not in this device's outbox");
     }
-    Map<Long, OutboxEntry> versions = new LinkedHashMap<>();
-    Deque<Long> pendingIds = new ArrayDeque<>(List.of(messageId));
-    while (!pendingIds.isEmpty()) {
-      long id = pendingIds.remove();
-      OutboxEntry version = versions.containsKey(id) ? null : log.findEntry(id);
-      if (version != null) {
-        versions.put(id, version);
-        pendingIds.addAll(readIds(id, CORRECTED_TAG));
-        pendingIds.addAll(readIds(id, CORRECTION_TAG));
-        OutboxEntry resent = log.findResentEntry(version);
-        if (resent != null) {
-          pendingIds.add(resent.messageId());
-        }
-        if (version.resentAs() != null) {
-          pendingIds.add(version.resentAs());
-        }
+    List<OutboxEntry> versions = listVersions(messageId);
+    requireCurrentDestination(request, listCurrentVersions(versions));
+    return Stream.concat(Stream.of(messageId), versions.stream().map(OutboxEntry::messageId))
+        .distinct()
+        .limit(NoteContent.MAX_CORRECTED_IDS)
+        .collect(Collectors.toList());
+  }
+
+  /** A correction that went elsewhere would leave the outdated note valid, with no warning. */
+  private void requireCurrentDestination(NoteRequest request, List<OutboxEntry> currentVersions) {
+    Member destination = membership.findDestination(request.destination());
+    if (destination != null
+        && !currentVersions.isEmpty()
+        && currentVersions.stream()
+            .noneMatch(version -> destination.equals(findDestination(version)))) {
+      OutboxEntry current = currentVersions.get(0);
+      throw new RequestRejectedException(
+          Reason.CONFLICT,
+          "other_destination",
+          "corrects names a note whose current version, "
+              + MessageIds.format(current.messageId())
+              + ", was sent to '"
+              + current.destination().enrolment().deviceId()
+              + "'; send the correction there, or retract that note first");
+    }
+  }
+
+  /** Returns each destination's last version that may arrive, unless a retraction has ended it. */
+  private List<OutboxEntry> listCurrentVersions(List<OutboxEntry> versions) {
+    Set<@Nullable Member> decidedDestinations = new HashSet<>();
+    List<OutboxEntry> currentVersions = new ArrayList<>();
+    for (OutboxEntry version : versions) {
+      if ((mayArrive(version) || version.retractionId() != null)
+          && decidedDestinations.add(findDestination(version))
+          && !version.isRecalled()
+          && !version.destination().revoked()) {
+        currentVersions.add(version);
       }
     }
-    return versions.values().stream()
-        .sorted(
-            Comparator.comparing((OutboxEntry version) -> version.messageId() != messageId)
-                .thenComparingLong(version -> -version.index()))
-        .limit(NoteContent.MAX_CORRECTED_IDS)
-        .map(OutboxEntry::messageId)
-        .collect(Collectors.toList());
+    return currentVersions;
+  }
+
+  private boolean hasDeliveredCorrection(OutboxEntry note) {
+    return findLatestCorrectionId(
+            note.messageId(),
+            correction ->
+                correction.state() == OutboxState.DELIVERED
+                    && Objects.equals(findDestination(correction), findDestination(note)))
+        != null;
+  }
+
+  private @Nullable Long findLatestCorrectionId(long messageId, Predicate<OutboxEntry> filter) {
+    List<Long> correctionIds = readIds(messageId, CORRECTION_TAG);
+    for (int i = correctionIds.size() - 1; i >= 0; i--) {
+      OutboxEntry correction = log.findEntry(correctionIds.get(i));
+      if (correction != null
+          && correction.state() != OutboxState.CANCELLED
+          && filter.test(correction)) {
+        return correction.messageId();
+      }
+    }
+    return null;
+  }
+
+  private static boolean mayArrive(OutboxEntry note) {
+    return note.state() != OutboxState.CANCELLED && note.state() != OutboxState.UNDELIVERABLE;
   }
 
   /** An original may have been sent again while its correction was cancelled. */

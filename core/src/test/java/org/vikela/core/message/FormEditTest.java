@@ -11,6 +11,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.inbox.LegacyFormRows;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -31,7 +32,7 @@ class FormEditTest extends FacilityFixture {
       assertThat(findCorrectionId(member, secondId)).isEqualTo(thirdId);
       assertThat(findCorrectionId(member, thirdId)).isNull();
       assertThat(findCorrectionId(member, unrelatedId)).isNull();
-      assertThat(getEntry(member, thirdId).correctedIds()).containsExactly(secondId, firstId);
+      assertThat(getEntry(member, thirdId).replacedIds()).containsExactly(secondId, firstId);
     }
   }
 
@@ -57,6 +58,48 @@ class FormEditTest extends FacilityFixture {
 
     assertThat(findCorrectionId(dayNurse, resentId)).isEqualTo(editId);
     assertThat(findCorrectionId(dayNurse, editId)).isNull();
+  }
+
+  @Test
+  void lateEditJoinsTheVersionsAroundItAlsoAfterADeletion() {
+    long firstId = sendForm(worker, "a", "");
+    long thirdId = sendForm(worker, "c", "b");
+    network.runSessions(worker, dayNurse);
+    new TestInbox(dayNurse).deleteEntry(2);
+    long secondId = sendForm(worker, "b", "a");
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(findCorrectionId(dayNurse, firstId)).isEqualTo(thirdId);
+    assertThat(findCorrectionId(dayNurse, secondId)).isEqualTo(thirdId);
+    assertThat(TestApp.readInbox(dayNurse).get(1).replacedIds()).containsExactly(secondId, firstId);
+  }
+
+  @Test
+  void disputedEditDoesNotLetOneReferralReplaceAnother() {
+    long firstId = sendForm(worker, "a", "");
+    long secondId = sendForm(worker, "b", "");
+    long forgedId = sendForm(worker, "b", "a");
+    network.runSessions(worker, dayNurse);
+    new TestInbox(dayNurse).markEntries(TestInbox.READ, 1, 2);
+
+    authority.revokeDevice(worker, dayNurse);
+
+    assertThat(findCorrectionId(dayNurse, firstId)).isNull();
+    assertThat(TestApp.getMessage(dayNurse, firstId).disputedCorrectionId()).isEqualTo(forgedId);
+    assertThat(getEntry(dayNurse, secondId).replacedIds()).isEmpty();
+  }
+
+  @Test
+  void editReplacesAFormThatAnEarlierReleaseStoredWithoutItsIds() {
+    long originalId = sendForm(worker, "a", "");
+    network.runSessions(worker, dayNurse);
+    LegacyFormRows.removeFormIds(dayNurse);
+    long editId = sendForm(worker, "b", "a");
+
+    network.runSessions(worker, dayNurse);
+
+    assertThat(findCorrectionId(dayNurse, originalId)).isEqualTo(editId);
   }
 
   @Test

@@ -56,6 +56,20 @@ class SentCorrectionsTest extends NoteFixture {
   }
 
   @Test
+  void correctionGoesElsewhereOnlyAfterARetractionAndItsOriginalDoesNotFollow() {
+    long originalId = saveNote(createRequest("original"));
+    NoteRequest elsewhere = NoteRequest.of(carrier.getDeviceId(), new byte[1], Priority.URGENT);
+    NoteRequest correction = elsewhere.withCorrectedIds(List.of(originalId));
+
+    assertThatThrownBy(() -> saveNote(correction)).hasMessageContaining("retract that note first");
+    TestApp.retractNote(sender, originalId, "");
+    saveNote(correction);
+
+    assertThatThrownBy(() -> saveNote(elsewhere.withReferences(null, originalId)))
+        .hasMessageContaining("was corrected by");
+  }
+
+  @Test
   void repeatedRequestMustCorrectTheSameNote() {
     long originalId = saveNote(createRequest("original"));
     long otherId = saveNote(createRequest("other"));

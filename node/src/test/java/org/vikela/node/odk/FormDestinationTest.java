@@ -45,7 +45,8 @@ class FormDestinationTest {
     submitForm(amina, "juma", "b", "a");
     submitForm(amina, "clinic", "c", "b");
 
-    assertThat(listSent(amina)).containsExactly("juma", "juma", "clinic", "juma retracts");
+    assertThat(listSent(amina))
+        .containsExactly("juma", "juma", "juma retracts", "juma retracts", "clinic");
   }
 
   @Test

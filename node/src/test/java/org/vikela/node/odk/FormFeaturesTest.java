@@ -55,6 +55,8 @@ class FormFeaturesTest {
     office.client().postAction(firstPath + "/cancel");
     submitForm("14", "second", "<deprecatedID>first</deprecatedID>");
     submitForm("15", "third", "<deprecatedID>second</deprecatedID>");
+    assertThat(submitForm("16", "fourth", "<deprecatedID>unknown</deprecatedID>").getText())
+        .contains("NOT SENT: this is an edit of a form that this device has not sent");
     submitForm("16", "fourth", "<deprecatedID>unknown</deprecatedID>");
 
     assertThat(submitForm("41", "first", "").getText()).contains("replaced by its correction");

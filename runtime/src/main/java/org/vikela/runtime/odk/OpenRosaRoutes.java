@@ -36,6 +36,7 @@ public final class OpenRosaRoutes {
   private final DeviceAccess device;
   private final Supplier<Optional<String>> destinationSource;
   private final FormCatalog catalog;
+  private final EarlyEdits earlyEdits = new EarlyEdits();
 
   private OpenRosaRoutes(DeviceAccess device, Supplier<Optional<String>> destinationSource) {
     this.device = device;
@@ -161,6 +162,9 @@ public final class OpenRosaRoutes {
     requireKnownDestination(destination);
     // Earlier submissions go first.
     defaultDestination.ifPresent(id -> QueuedSubmissionSender.drainQueue(device, id));
+    earlyEdits.requireNotEarly(
+        submission.instanceId(),
+        device.query(services -> EarlyEdits.findAwaitedId(services, submission)));
     OutboxEntry note = device.call(services -> submission.sendTo(services, destination));
     return createEnvelope(
         Status.CREATED,
@@ -170,7 +174,7 @@ public final class OpenRosaRoutes {
   }
 
   private static String describeOutcome(OutboxEntry note, Messages messages) {
-    if (messages.getCorrections().findCorrectionId(note.messageId()) != null) {
+    if (messages.getCorrections().findReplacementId(note.messageId()) != null) {
       return "This form was replaced by its correction. The Vikela outbox shows when that is delivered.";
     } else if (note.isRecalled()) {
       return "NOT SENT: this form was cancelled or retracted in Vikela. To send it, open it in the Vikela outbox.";

@@ -56,12 +56,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   /** Returns the id that the form names as its destination. */
   Optional<String> findDestination() {
-    List<String> ids =
-        Xml.listDescendants(parseRoot(), DESTINATION_FIELD).stream()
-            .map(field -> field.getTextContent().trim())
-            .filter(id -> !id.isEmpty())
-            .distinct()
-            .collect(Collectors.toList());
+    List<String> ids = listDestinations(parseRoot());
     if (ids.size() > 1) {
       throw HttpException.createBadRequest(
           "NOT SENT: "
@@ -70,6 +65,14 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
               + String.join(", ", ids));
     }
     return ids.stream().findFirst();
+  }
+
+  static List<String> listDestinations(Element root) {
+    return Xml.listDescendants(root, DESTINATION_FIELD).stream()
+        .map(field -> field.getTextContent().trim())
+        .filter(id -> !id.isEmpty())
+        .distinct()
+        .collect(Collectors.toList());
   }
 
   static String getFormId(Element root) {
@@ -90,9 +93,12 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
   /**
    * Saves the form's note, or adds the new files to the note that an earlier request saved. If that
    * note or one of its attachments has failed or may be lost, a new note is saved. Returns the
-   * form's note.
+   * form's note. An edit goes where {@link EditRouter} chooses.
    */
-  OutboxEntry sendTo(Services services, String destination) {
+  OutboxEntry sendTo(Services services, String requestedDestination) {
+    EditRouter router = createRouter(services);
+    String destination =
+        router == null ? requestedDestination : router.chooseDestination(requestedDestination);
     Messages messages = services.messages();
     int attemptCount = 0;
     while (messages.findFirstAnswer(createKey(attemptCount)) != null) {
@@ -111,14 +117,17 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         attemptCount == 0 ? null : messages.findFirstAnswer(createKey(attemptCount - 1));
     OutboxEntry latest = answer == null ? null : findLatestResend(messages, answer.messageId());
     if (answer == null || latest == null) {
-      List<Long> correctedIds = listCorrectedIds(messages);
-      OutboxEntry note = messages.send(request.withCorrectedIds(correctedIds));
-      correctedIds.forEach(originalId -> retractIfRedirected(services, originalId, note));
-      return note;
-    } else if (messages.getCorrections().findCorrectionId(latest.messageId()) != null
-        && hasFailed(messages, latest, request)) {
+      if (router == null) {
+        return messages.send(request);
+      }
+      router.retractIfRedirected(destination);
+      return messages.send(request.withCorrectedIds(List.of(router.original().messageId())));
+    } else if (messages.getCorrections().findReplacementId(latest.messageId()) != null) {
       // Collect's retry must not send the old answers after their correction.
       requireSameDocument(messages, answer, latest, request);
+      if (!latest.isRecalled() && !hasFailed(messages, latest, request)) {
+        completeNote(messages, latest, request);
+      }
       return latest;
     } else if (latest.isRecalled() && isAddressedTo(services, latest, destination)) {
       // Collect's retry must not undo a cancellation or retraction.
@@ -152,30 +161,28 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
                 .withReferences(null, latest.messageId()));
   }
 
-  /** An edit that changes the form's own destination must not leave the first one waiting. */
-  private void retractIfRedirected(Services services, long originalId, OutboxEntry edit) {
-    OutboxEntry original = services.messages().findOutboxEntry(originalId);
-    if (original != null
-        && !original.isRecalled()
-        && !original.destination().revoked()
-        && !Xml.listDescendants(parseRoot(), DESTINATION_FIELD).isEmpty()
-        && !isAddressedTo(services, original, edit.destination().enrolment().deviceId())) {
-      services
-          .messages()
-          .getRecalls()
-          .retractNote(originalId, "→ " + edit.destination().enrolment().name(), "");
-    }
+  /** Returns the {@code deprecatedID} of an edit if this device has sent neither version. */
+  Optional<String> findUnsentOriginalId(Messages messages) {
+    return findDeprecatedId(parseRoot())
+        .filter(id -> !id.equals(instanceId) && findFormNote(messages, id) == null)
+        .filter(id -> findFormNote(messages, instanceId) == null);
   }
 
-  /** Returns the note of the form that this one is an edit of, if this device sent that. */
-  private List<Long> listCorrectedIds(Messages messages) {
-    return findDeprecatedId(parseRoot())
-        .map(
-            originalId ->
-                messages.findFirstAnswer(createPartKey(originalId, SubmissionParts.FORM_PART_NAME)))
-        .map(answer -> findLatestResend(messages, answer.messageId()))
-        .map(original -> List.of(original.messageId()))
-        .orElse(List.of());
+  /** Returns null unless this is an edit of a form that this device has sent. */
+  private @Nullable EditRouter createRouter(Services services) {
+    Element root = parseRoot();
+    return findDeprecatedId(root)
+        .filter(id -> !id.equals(instanceId))
+        .map(id -> findFormNote(services.messages(), id))
+        .map(original -> new EditRouter(services, root, original))
+        .orElse(null);
+  }
+
+  /** Returns the last note that this device has sent for the form with {@code id}. */
+  private static @Nullable OutboxEntry findFormNote(Messages messages, String id) {
+    OutboxEntry answer =
+        messages.findFirstAnswer(createPartKey(id, SubmissionParts.FORM_PART_NAME));
+    return answer == null ? null : findLatestResend(messages, answer.messageId());
   }
 
   /**
@@ -222,7 +229,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
     return later == null && isAddressedTo(services, note, destination) ? note : later;
   }
 
-  private static boolean isAddressedTo(Services services, OutboxEntry note, String destination) {
+  static boolean isAddressedTo(Services services, OutboxEntry note, String destination) {
     return Objects.equals(
         services.membership().findDestination(destination),
         services.membership().findDestination(note.destination().enrolment().deviceId()));
@@ -409,7 +416,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
             + MessageIds.format(note.messageId()));
   }
 
-  private static Element parseDocument(byte[] document) {
+  static Element parseDocument(byte[] document) {
     try {
       return Xml.parseRoot(document);
     } catch (SAXException e) {

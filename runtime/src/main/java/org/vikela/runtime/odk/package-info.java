@@ -29,8 +29,11 @@
  *   <li>A repeated {@code meta/instanceID} gets 201, and its new files join the same note. The same
  *       id with other content gets 409, and a submission with no id gets 400, as does a control
  *       character that XML forbids.
- *   <li>An edit names its original in {@code meta/deprecatedID}. One that changes {@code
- *       vikela_destination} retracts the original. An encrypted form cannot have that field.
+ *   <li>An edit names its original in {@code meta/deprecatedID}. It goes to the destination of its
+ *       form's last valid note. One that changes {@code vikela_destination} goes there, and
+ *       retracts the other versions. An encrypted form cannot have that field.
+ *   <li>A routine edit of an unknown form gets 503 once, or three times while its original gets
+ *       that too. A restored, wiped or replacement handset accepts it at once.
  *   <li>An urgent encrypted submission is overdue unless {@code submission.xml.enc} is delivered
  *       too.
  *   <li>While the destination is not in the roster, the answer is 503 and nothing is saved.
@@ -48,8 +51,8 @@
  * <p>A withdrawal by release 0.4.0 marks the submissions of all earlier versions. Those of a form
  * that release 0.3.0 published are marked only if its own publisher withdraws it. That release did
  * not list versions, so a form that replaced one of its files can show raw values until it is
- * published with an unused version. If the sender runs release 0.5.0, the destination links an edit
- * to its original by their instance ids.
+ * published with an unused version. The destination also links an edit to its original by their
+ * instance ids, which is all that a sender on release 0.5.0 states.
  */
 @NullMarked
 package org.vikela.runtime.odk;

@@ -36,7 +36,9 @@ import org.vikela.core.kernel.Age;
  * @param message null unless the kind is {@code MESSAGE} or {@code QUARANTINED}
  * @param retractedId set only in the tombstone of a retraction that applies: the note that it
  *     retracts
- * @param correctedIds the notes that this one replaces; a tombstone keeps them
+ * @param correctedId the note that this one names as its original; a tombstone keeps it
+ * @param replacedIds every earlier version that this note replaces, the latest first, and then
+ *     those that are quarantined or absent; a tombstone keeps them
  * @param repeatedMessageId as in {@link Message}; a tombstone keeps it
  * @param dispute null unless a retraction of the note is disputed or decided; a tombstone keeps it
  * @param undecided whether the entry is the tombstone of a correction that awaits a decision
@@ -66,7 +68,8 @@ public record InboxEntry(
     @Nullable Long messageId,
     @Nullable Message message,
     @Nullable Long retractedId,
-    List<Long> correctedIds,
+    @Nullable Long correctedId,
+    List<Long> replacedIds,
     @Nullable Long repeatedMessageId,
     @Nullable Dispute dispute,
     boolean undecided) {

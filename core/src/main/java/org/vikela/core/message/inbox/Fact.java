@@ -44,7 +44,10 @@ public enum Fact {
   /** The subject is a correction by the note's sender, which may be held back or lost. */
   CORRECTED_BY(20),
 
-  /** The subject is a note that this ODK edit replaces, and the version that note's sequence. */
+  /**
+   * The subject is a note that this ODK edit replaces, and the version that note's sequence. Only a
+   * release without {@link FormIds} states it.
+   */
   CORRECTS(21),
 
   /** The subject is a member, who holds the note back while the version is odd. */

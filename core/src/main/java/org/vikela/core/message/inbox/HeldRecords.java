@@ -110,7 +110,8 @@ public final class HeldRecords implements SharedItems {
                 age,
                 content.getRetractedId(),
                 correctedIds,
-                null),
+                null,
+                FormIds.NONE),
             false,
             false,
             Facts.NONE.withVersion(Fact.HELD_UNTIL, Facts.NO_SUBJECT, endSeconds)));
@@ -262,7 +263,8 @@ public final class HeldRecords implements SharedItems {
   /** States that {@code held} retracts or corrects the note with {@code messageId}. */
   private void markNote(InboxRecord held, long messageId) {
     StoredRecord stored = log.getRecords().findNote(held.stream().sender(), messageId);
-    if (stored != null) {
+    if (stored != null
+        && (held.findRetractedId() != null || log.getResolver().isInScope(stored.record, held))) {
       Facts facts =
           Objects.equals(held.findRetractedId(), messageId)
               ? Facts.NONE.withVersion(

@@ -113,7 +113,9 @@ public final class InboxEditor {
   /** A deleted retraction or quarantined correction still affects another note. */
   private boolean isDecidableTombstone(InboxRecord record) {
     return record.findRetractedId() != null
-        || (!record.listCorrectedIds().isEmpty() && resolver.isQuarantined(record));
+        || (record.note() != null
+            && resolver.isQuarantined(record)
+            && !resolver.resolveNote(record).versions().namedIds().isEmpty());
   }
 
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
@@ -206,8 +208,7 @@ public final class InboxEditor {
     if (stored == null || stored.record.erased()) {
       return;
     }
-    InboxRecord record =
-        stored.record.withNote(stored.record.requireNote().withReferences(envelope));
+    InboxRecord record = stored.record.withNote(stored.record.requireNote().withEnvelope(envelope));
     Forwarders forwarders = log.getForwarders();
     boolean listedAsDamaged = stored.getLatest().withholding() == Withholding.DAMAGED;
     stored.record = record;
@@ -241,8 +242,9 @@ public final class InboxEditor {
     NoteMetadata known = stored.record.note();
     if (known != null && note != null) {
       NoteMetadata completed =
-          known.withMissingReferences(
-              note.retractedId(), note.correctedIds(), note.requestDigest());
+          known
+              .withMissingReferences(note.retractedId(), note.correctedIds(), note.requestDigest())
+              .withMissingFormIds(note.formIds());
       // Only the sender's signature gives references to a note whose payload is here.
       if (!completed.equals(known) && payloads.findPayload(stored.record) == null) {
         stored.record = stored.record.withNote(completed);

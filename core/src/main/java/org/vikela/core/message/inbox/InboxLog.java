@@ -23,6 +23,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.facility.ChangeLog;
+import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
@@ -63,7 +64,12 @@ public final class InboxLog {
     records = new RecordTable(transaction, summaries.getLastIndex());
     payloads = new NotePayloads(transaction);
     SenderStandings standings = new SenderStandings(membership);
-    resolver = new NoteResolver(records, standings::isSuspect, membership.getOwnIndexes());
+    resolver =
+        new NoteResolver(
+            records,
+            standings::isSuspect,
+            membership.getOwnIndexes(),
+            index -> Correspondents.resolveAddressIndex(membership, index));
     writer = new RecordWriter(kernel, membership, changeLog, records, resolver, summaries);
     restored = new RestoredNotes(kernel);
     view =
@@ -311,7 +317,8 @@ public final class InboxLog {
             note.getAge(kernel.getClock()),
             null,
             List.of(),
-            null);
+            null,
+            FormIds.NONE);
     Facts facts = Facts.NONE.withMark(Fact.RECEIVED, !restored.removeNote(note.encodeKey()));
     if (metadata.urgent()) {
       facts = StatusFacts.addArrival(facts, metadata.delay());
@@ -373,7 +380,7 @@ public final class InboxLog {
   private long appendNote(InboxRecord received, boolean recovered, boolean copied) {
     NoteEnvelope envelope = payloads.findEnvelope(received);
     NoteMetadata note =
-        envelope == null ? received.requireNote() : received.requireNote().withReferences(envelope);
+        envelope == null ? received.requireNote() : received.requireNote().withEnvelope(envelope);
     StreamId stream = received.stream();
     Facts facts = SenderNames.addEntry(received.facts(), membership, stream, envelope);
     InboxRecord record = received.withNote(note).withFacts(facts);

@@ -43,6 +43,8 @@ public record InboxRecord(
   private static final int RETRACTED_ID_TAG = 22;
   private static final int CORRECTED_ID_TAG = 23;
   private static final int REQUEST_DIGEST_TAG = 24;
+  private static final int INSTANCE_DIGEST_TAG = 44;
+  private static final int DEPRECATED_DIGEST_TAG = 45;
 
   public InboxRecord {
     facts = erased ? facts.withoutDetails() : facts;
@@ -78,7 +80,9 @@ public record InboxRecord(
                 Age.read(fields.getSection(DELAY_TAG)),
                 fields.findLong(hasFacts ? RETRACTED_ID_TAG : Release050Fields.RETRACTED_ID_TAG),
                 fields.listLongs(CORRECTED_ID_TAG),
-                fields.findLong(REQUEST_DIGEST_TAG))
+                fields.findLong(REQUEST_DIGEST_TAG),
+                new FormIds(
+                    fields.findLong(INSTANCE_DIGEST_TAG), fields.findLong(DEPRECATED_DIGEST_TAG)))
             : null,
         fields.getBoolean(ELSEWHERE_TAG),
         fields.getBoolean(ERASED_TAG),
@@ -102,7 +106,9 @@ public record InboxRecord(
           .writeVarint(TTL_TAG, note.ttlSeconds())
           .writeBytes(DELAY_TAG, note.delay().write(new ByteWriter()).toByteArray())
           .writeOptionalLong(RETRACTED_ID_TAG, note.retractedId())
-          .writeOptionalLong(REQUEST_DIGEST_TAG, note.requestDigest());
+          .writeOptionalLong(REQUEST_DIGEST_TAG, note.requestDigest())
+          .writeOptionalLong(INSTANCE_DIGEST_TAG, note.formIds().instanceDigest())
+          .writeOptionalLong(DEPRECATED_DIGEST_TAG, note.formIds().deprecatedDigest());
       note.correctedIds().forEach(id -> fields.writeLong(CORRECTED_ID_TAG, id));
     }
     return fields.writeBoolean(ELSEWHERE_TAG, isElsewhere).writeBoolean(ERASED_TAG, erased);
@@ -139,7 +145,7 @@ public record InboxRecord(
     return note == null ? null : note.retractedId();
   }
 
-  /** Returns the notes that this one replaces, the one that it names first. */
+  /** Returns the message ids by which this note names earlier versions, its direct one first. */
   List<Long> listCorrectedIds() {
     List<Long> ids = facts.listSubjects(Fact.CORRECTS);
     ids.sort(Comparator.comparingLong(id -> -facts.getVersion(Fact.CORRECTS, id)));

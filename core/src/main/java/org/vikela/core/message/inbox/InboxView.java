@@ -89,6 +89,7 @@ public final class InboxView {
     int offset = stored.findOffset(index);
     StoredRecord.Position position = stored.positions.get(offset);
     boolean superseded = index != stored.getLatest().index();
+    List<Long> namedIds = status == null ? List.of() : status.versions().namedIds();
     return new InboxEntry(
         index,
         getKind(record, message != null, quarantined),
@@ -116,11 +117,12 @@ public final class InboxView {
         record.erased() && status != null && status.ownVerdict() == Verdict.APPLIED
             ? record.findRetractedId()
             : null,
-        record.listCorrectedIds(),
+        namedIds.isEmpty() ? null : namedIds.get(0),
+        status == null ? List.of() : status.versions().replacedIds(),
         status == null ? null : status.repeatedId(),
         status == null ? null : findDispute(record, status.retraction()),
         record.isTombstone()
-            && !record.listCorrectedIds().isEmpty()
+            && !namedIds.isEmpty()
             && resolver.judgeContent(record) == Verdict.DISPUTED);
   }
 

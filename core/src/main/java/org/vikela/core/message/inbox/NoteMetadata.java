@@ -19,7 +19,8 @@ public record NoteMetadata(
     Age delay,
     @Nullable Long retractedId,
     List<Long> correctedIds,
-    @Nullable Long requestDigest) {
+    @Nullable Long requestDigest,
+    FormIds formIds) {
   /** Returns this metadata with the references that the signed {@code envelope} has. */
   public NoteMetadata withReferences(NoteEnvelope envelope) {
     NoteContent content = envelope.content();
@@ -38,14 +39,49 @@ public record NoteMetadata(
         requestDigest == null ? otherDigest : requestDigest);
   }
 
+  NoteMetadata withFormIds(FormIds nextFormIds) {
+    return new NoteMetadata(
+        messageId,
+        urgent,
+        ttlSeconds,
+        delay,
+        retractedId,
+        correctedIds,
+        requestDigest,
+        nextFormIds);
+  }
+
+  NoteMetadata withMissingFormIds(FormIds otherFormIds) {
+    return formIds.equals(FormIds.NONE) ? withFormIds(otherFormIds) : this;
+  }
+
+  /** As {@link #withReferences}, and also parses the body for its {@link FormIds}. */
+  NoteMetadata withEnvelope(NoteEnvelope envelope) {
+    return withReferences(envelope).withFormIds(FormIds.parseContent(envelope.content()));
+  }
+
   NoteMetadata withDelay(Age nextDelay) {
     return new NoteMetadata(
-        messageId, urgent, ttlSeconds, nextDelay, retractedId, correctedIds, requestDigest);
+        messageId,
+        urgent,
+        ttlSeconds,
+        nextDelay,
+        retractedId,
+        correctedIds,
+        requestDigest,
+        formIds);
   }
 
   private NoteMetadata withReferences(
       @Nullable Long nextRetractedId, List<Long> nextCorrectedIds, @Nullable Long nextDigest) {
     return new NoteMetadata(
-        messageId, urgent, ttlSeconds, delay, nextRetractedId, nextCorrectedIds, nextDigest);
+        messageId,
+        urgent,
+        ttlSeconds,
+        delay,
+        nextRetractedId,
+        nextCorrectedIds,
+        nextDigest,
+        formIds);
   }
 }

@@ -2,8 +2,11 @@ package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +20,23 @@ import org.vikela.core.message.note.StreamId;
  * facts agree, and a deletion changes no status (journal/inbox-facts.md).
  *
  * @param suspectTest tests whether the handset that wrote a stream may be revoked
+ * @param addressResolver maps the indexes that one destination has had to one index
  */
-record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes ownIndexes) {
-  /** How a note refers to a subject: to another note's id, or to the digest of a request. */
+record NoteResolver(
+    Records records,
+    Predicate<StreamId> suspectTest,
+    OwnIndexes ownIndexes,
+    IntUnaryOperator addressResolver) {
+  /**
+   * How a note refers to a subject: to another note's id, or to the digest of a request or ODK
+   * instance id.
+   */
   enum Link {
     RETRACTS,
     CORRECTS,
-    SHARES_REQUEST
+    SHARES_REQUEST,
+    SHARES_INSTANCE,
+    DEPRECATES
   }
 
   /** The notes and tombstones of an inbox. A note refers only to those of its own sender. */
@@ -52,17 +65,40 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes
       boolean quarantined,
       Verdict ownVerdict,
       @Nullable Retraction retraction,
-      @Nullable Long correctionId,
-      @Nullable Long disputedCorrectionId,
-      @Nullable Long missingCorrectionId,
+      Versions versions,
       @Nullable Long repeatedId,
       List<Long> repeatIds) {
+    @Nullable Long correctionId() {
+      return versions.correctionId;
+    }
+
+    @Nullable Long disputedCorrectionId() {
+      return versions.disputedId;
+    }
+
+    @Nullable Long missingCorrectionId() {
+      return versions.missingId;
+    }
+
     @Nullable Long findRetractionId(Verdict verdict) {
       return retraction != null && retraction.verdict == verdict ? retraction.messageId : null;
     }
   }
 
-  private static final Comparator<InboxRecord> SEND_ORDER =
+  /**
+   * A note's relations to the other versions of its referral.
+   *
+   * @param namedIds the notes that it states that it replaces, its direct original first
+   * @param replacedIds see {@link InboxEntry#replacedIds}
+   */
+  record Versions(
+      @Nullable Long correctionId,
+      @Nullable Long disputedId,
+      @Nullable Long missingId,
+      List<Long> namedIds,
+      List<Long> replacedIds) {}
+
+  static final Comparator<InboxRecord> SEND_ORDER =
       Comparator.<InboxRecord, SendOrder>comparing(
               note -> SendOrder.of(note.stream(), note.sequence()))
           .thenComparingLong(InboxRecord::messageId);
@@ -76,18 +112,11 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes
 
   Status resolveNote(InboxRecord note) {
     List<InboxRecord> group = listRequestGroup(note);
-    List<InboxRecord> corrections = listCorrections(note);
     return new Status(
         isQuarantined(note),
         judgeNote(note),
         findRetraction(note),
-        corrections.stream()
-            .filter(correction -> judgeContent(correction) == Verdict.APPLIED)
-            .map(InboxRecord::messageId)
-            .findFirst()
-            .orElse(null),
-        findDisputedId(corrections),
-        corrections.isEmpty() ? findMissingCorrectionId(note) : null,
+        resolveVersions(note),
         findOriginalId(note, group),
         group.stream()
             .filter(other -> Objects.equals(findOriginalId(other, group), note.messageId()))
@@ -108,7 +137,7 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes
     Retraction retraction = findRetraction(note);
     return (isQuarantined(note) && judgeNote(note) != Verdict.REJECTED)
         || (retraction != null && retraction.verdict == Verdict.DISPUTED)
-        || findDisputedId(listCorrections(note)) != null;
+        || resolveVersions(note).disputedId != null;
   }
 
   /** Reading a retraction proves nothing about it, as it hides a note without being read. */
@@ -165,16 +194,33 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes
         retraction == null ? 0 : retraction.facts().getVersion(Fact.DECIDED));
   }
 
-  /** Returns the ids of the notes whose status may depend directly on {@code note}. */
-  List<Long> listDependentIds(InboxRecord note) {
-    NoteMetadata metadata = note.requireNote();
-    List<Long> ids = new ArrayList<>(note.listCorrectedIds());
+  /**
+   * Returns the ids of the notes whose status may depend directly on {@code note}.
+   *
+   * @param expandedIds see {@link VersionGraph#listAdjacentIds}
+   */
+  List<Long> listDependentIds(InboxRecord note, Set<Long> expandedIds) {
+    List<Long> ids = VersionGraph.listAdjacentIds(records, note, expandedIds);
     ids.addAll(note.facts().listSubjects(Fact.RETRACTED_BY));
-    if (metadata.retractedId() != null) {
-      ids.add(metadata.retractedId());
+    Long retractedId = note.findRetractedId();
+    if (retractedId != null) {
+      ids.add(retractedId);
     }
-    ids.addAll(listRequestIds(note));
     return ids;
+  }
+
+  /**
+   * Returns whether {@code other} can be a version of {@code note}. A facility's note has only the
+   * versions that all its members get.
+   */
+  boolean isInScope(InboxRecord note, InboxRecord other) {
+    int destination = note.stream().destination();
+    int otherDestination = other.stream().destination();
+    return other.messageId() != note.messageId()
+        && (destination == otherDestination
+            || isPersonal(note)
+            || addressResolver.applyAsInt(destination)
+                == addressResolver.applyAsInt(otherDestination));
   }
 
   private Verdict judgeDecision(long decision, StreamId stream) {
@@ -233,27 +279,66 @@ record NoteResolver(Records records, Predicate<StreamId> suspectTest, OwnIndexes
     return ownIndexes.contains(note.stream().destination());
   }
 
-  /** Returns the corrections of {@code note} that are not rejected, the latest first. */
-  private List<InboxRecord> listCorrections(InboxRecord note) {
-    List<Long> ids = note.facts().listSubjects(Fact.CORRECTED_BY);
-    ids.addAll(records.listLinks(Link.CORRECTS, note.stream().sender(), note.messageId()));
-    List<InboxRecord> corrections = findRecords(note, ids);
-    corrections.removeIf(correction -> judgeNote(correction) == Verdict.REJECTED);
-    corrections.sort(SEND_ORDER.reversed());
-    return corrections;
+  /** Only applied notes connect versions, so a stolen handset cannot join two referrals. */
+  private Versions resolveVersions(InboxRecord note) {
+    VersionGraph possible =
+        new VersionGraph(
+            records, note, other -> isInScope(note, other) && judgeNote(other) != Verdict.REJECTED);
+    VersionGraph applied =
+        possible.allOthersMatch(this::isApplied)
+            ? possible
+            : new VersionGraph(records, note, other -> isInScope(note, other) && isApplied(other));
+    Long correctionId =
+        applied.listLaterNotes().isEmpty() ? null : applied.listLaterNotes().get(0).messageId();
+    Long disputedId =
+        possible.listLaterNotes().stream()
+            .filter(later -> !isApplied(later) || Objects.equals(correctionId, later.messageId()))
+            .findFirst()
+            .filter(later -> !isApplied(later))
+            .map(InboxRecord::messageId)
+            .orElse(null);
+    List<Long> namedIds = note.listCorrectedIds();
+    if (namedIds.isEmpty() && note.requireNote().formIds().deprecatedDigest() != null) {
+      namedIds = listIds(possible.listEarlierNotes());
+    }
+    return new Versions(
+        correctionId,
+        disputedId,
+        correctionId == null && disputedId == null ? findMissingCorrectionId(applied) : null,
+        namedIds,
+        isApplied(note) ? listReplacedIds(note, applied, namedIds) : List.of());
   }
 
-  private @Nullable Long findMissingCorrectionId(InboxRecord note) {
-    return note.facts().listSubjects(Fact.CORRECTED_BY).stream()
-        .filter(id -> records.findRecord(note.stream().sender(), id) == null)
-        .findFirst()
-        .orElse(null);
+  private List<Long> listReplacedIds(InboxRecord note, VersionGraph applied, List<Long> namedIds) {
+    Set<Long> ids = new LinkedHashSet<>(listIds(applied.listEarlierNotes()));
+    for (long id : namedIds) {
+      if (!ids.contains(id)) {
+        InboxRecord named = records.findRecord(note.stream().sender(), id);
+        if (named == null || (isInScope(named, note) && !isApplied(named))) {
+          ids.add(id);
+        }
+      }
+    }
+    return new ArrayList<>(ids);
   }
 
-  private @Nullable Long findDisputedId(List<InboxRecord> corrections) {
-    return !corrections.isEmpty() && judgeContent(corrections.get(0)) == Verdict.DISPUTED
-        ? corrections.get(0).messageId()
-        : null;
+  private @Nullable Long findMissingCorrectionId(VersionGraph graph) {
+    for (InboxRecord copy : graph.listCopies()) {
+      for (long id : copy.facts().listSubjects(Fact.CORRECTED_BY)) {
+        if (records.findRecord(copy.stream().sender(), id) == null) {
+          return id;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean isApplied(InboxRecord note) {
+    return judgeContent(note) == Verdict.APPLIED;
+  }
+
+  private static List<Long> listIds(List<InboxRecord> notes) {
+    return notes.stream().map(InboxRecord::messageId).collect(Collectors.toList());
   }
 
   private List<InboxRecord> findRecords(InboxRecord note, List<Long> messageIds) {

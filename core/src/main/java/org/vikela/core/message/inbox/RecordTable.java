@@ -27,6 +27,12 @@ public final class RecordTable implements NoteResolver.Records {
   /** Bounds the reads for one status. Only a faulty sender exceeds it. */
   private static final int MAX_LINK_COUNT = 256;
 
+  /** Sender and the digest of an {@code instanceID}: the notes that have it. */
+  private static final Table FORM_INSTANCE = new Table(1059, "form_instance");
+
+  /** Sender and the digest of a {@code deprecatedID}: the edits, also held-back ones, with it. */
+  private static final Table FORM_EDIT = new Table(1054, "form_edit");
+
   private final Transaction transaction;
   private final TieredTable rows;
   private final TieredTable identities;
@@ -158,6 +164,13 @@ public final class RecordTable implements NoteResolver.Records {
     }
     addLink(NoteResolver.Link.RETRACTS, sender, note.retractedId(), note.messageId());
     addLink(NoteResolver.Link.SHARES_REQUEST, sender, note.requestDigest(), note.messageId());
+    addLink(
+        NoteResolver.Link.SHARES_INSTANCE,
+        sender,
+        note.formIds().instanceDigest(),
+        note.messageId());
+    addLink(
+        NoteResolver.Link.DEPRECATES, sender, note.formIds().deprecatedDigest(), note.messageId());
     record
         .listCorrectedIds()
         .forEach(id -> addLink(NoteResolver.Link.CORRECTS, sender, id, note.messageId()));
@@ -172,7 +185,9 @@ public final class RecordTable implements NoteResolver.Records {
             MessageTables.PACKED_INBOX_INDEX,
             MessageTables.RETRACTION,
             MessageTables.CORRECTION,
-            MessageTables.SHOWN_REQUEST)) {
+            MessageTables.SHOWN_REQUEST,
+            FORM_INSTANCE,
+            FORM_EDIT)) {
       scanRecords(
           stored -> {
             if (!isIndexed(stored.record)) {
@@ -189,12 +204,25 @@ public final class RecordTable implements NoteResolver.Records {
         && (note == null
             || (note.retractedId() == null
                 && record.listCorrectedIds().isEmpty()
-                && (note.requestDigest() == null
-                    || listLinks(NoteResolver.Link.SHARES_REQUEST, sender, note.requestDigest())
-                        .contains(note.messageId()))));
+                && note.formIds().deprecatedDigest() == null
+                && hasLink(
+                    NoteResolver.Link.SHARES_INSTANCE,
+                    sender,
+                    note.formIds().instanceDigest(),
+                    note.messageId())
+                && hasLink(
+                    NoteResolver.Link.SHARES_REQUEST,
+                    sender,
+                    note.requestDigest(),
+                    note.messageId())));
   }
 
-  private void addLink(NoteResolver.Link link, int sender, @Nullable Long subject, long messageId) {
+  private boolean hasLink(
+      NoteResolver.Link link, int sender, @Nullable Long subject, long messageId) {
+    return subject == null || listLinks(link, sender, subject).contains(messageId);
+  }
+
+  void addLink(NoteResolver.Link link, int sender, @Nullable Long subject, long messageId) {
     if (subject != null) {
       List<Long> ids = listLinks(link, sender, subject);
       if (!ids.contains(messageId) && ids.size() < MAX_LINK_COUNT) {
@@ -223,6 +251,8 @@ public final class RecordTable implements NoteResolver.Records {
       case RETRACTS -> MessageTables.RETRACTION;
       case CORRECTS -> MessageTables.CORRECTION;
       case SHARES_REQUEST -> MessageTables.SHOWN_REQUEST;
+      case SHARES_INSTANCE -> FORM_INSTANCE;
+      case DEPRECATES -> FORM_EDIT;
     };
   }
 

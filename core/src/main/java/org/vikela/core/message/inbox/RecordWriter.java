@@ -97,31 +97,43 @@ final class RecordWriter {
 
   /** Saves a record that is new or erased, or has new references. */
   void saveIndexed(StoredRecord stored) {
+    stored.changedMicros = kernel.getClock().getAgeMicros();
+    saveLinks(stored);
+  }
+
+  /** As {@link #saveIndexed}, but the retention period goes on. */
+  void saveLinks(StoredRecord stored) {
     records.indexRecord(stored);
     InboxRecord record = stored.record;
+    if (record.note() == null) {
+      shareFacts(stored);
+      return;
+    }
     int sender = record.stream().sender();
-    if (record.note() != null) {
-      for (long id : records.listLinks(NoteResolver.Link.RETRACTS, sender, record.messageId())) {
-        InboxRecord retraction = Objects.requireNonNullElse(records.findRecord(sender, id), record);
-        addFact(stored, Fact.RETRACTED_BY, id, retraction.stream().senderIncarnation());
-      }
-      for (long id : records.listLinks(NoteResolver.Link.CORRECTS, sender, record.messageId())) {
+    for (long id : records.listLinks(NoteResolver.Link.RETRACTS, sender, record.messageId())) {
+      InboxRecord retraction = Objects.requireNonNullElse(records.findRecord(sender, id), record);
+      addFact(stored, Fact.RETRACTED_BY, id, retraction.stream().senderIncarnation());
+    }
+    for (long id : VersionGraph.listSuccessorIds(records, record)) {
+      InboxRecord correction = records.findRecord(sender, id);
+      if (correction == null || resolver.isInScope(record, correction)) {
         addFact(stored, Fact.CORRECTED_BY, id, 1);
       }
     }
-    saveFacts(stored);
-    if (record.note() != null) {
-      markTarget(
-          record, record.findRetractedId(), Fact.RETRACTED_BY, record.stream().senderIncarnation());
-      record.listCorrectedIds().forEach(id -> markTarget(record, id, Fact.CORRECTED_BY, 1));
-    }
+    shareFacts(stored);
+    markTarget(
+        record, record.findRetractedId(), Fact.RETRACTED_BY, record.stream().senderIncarnation());
+    VersionGraph.listPredecessorIds(records, record)
+        .forEach(id -> markTarget(record, id, Fact.CORRECTED_BY, 1));
   }
 
   /** States {@code fact} in the target's record, which a member who lacks {@code note} gets too. */
   private void markTarget(InboxRecord note, @Nullable Long targetId, Fact fact, long version) {
     StoredRecord target =
         targetId == null ? null : records.findNote(note.stream().sender(), targetId);
-    if (target != null && addFact(target, fact, note.messageId(), version)) {
+    if (target != null
+        && (fact == Fact.RETRACTED_BY || resolver.isInScope(target.record, note))
+        && addFact(target, fact, note.messageId(), version)) {
       saveFacts(target);
     }
   }
@@ -195,14 +207,15 @@ final class RecordWriter {
       return;
     }
     Set<Long> visitedIds = new HashSet<>(List.of(changed.messageId()));
-    Deque<Long> pendingIds = new ArrayDeque<>(resolver.listDependentIds(changed));
+    Set<Long> expandedIds = new HashSet<>();
+    Deque<Long> pendingIds = new ArrayDeque<>(resolver.listDependentIds(changed, expandedIds));
     while (!pendingIds.isEmpty()) {
       long id = pendingIds.remove();
       StoredRecord dependent =
           visitedIds.add(id) ? records.findNote(changed.stream().sender(), id) : null;
       if (dependent != null) {
         refreshRecord(dependent);
-        pendingIds.addAll(resolver.listDependentIds(dependent.record));
+        pendingIds.addAll(resolver.listDependentIds(dependent.record, expandedIds));
       }
     }
   }

@@ -14,8 +14,8 @@ import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Passes each stored ODK submission once to {@link FormEdits} and {@link SharedForms}: a new one in
- * the commit that appends it, and those of a backlog in later steps.
+ * Passes each stored ODK submission once to {@link SharedForms}: a new one in the commit that
+ * appends it, and those of a backlog in later steps.
  */
 public final class SubmissionIndexer {
   /** One row, while there is a backlog: its next position and its last one. */
@@ -27,16 +27,14 @@ public final class SubmissionIndexer {
 
   private final Transaction transaction;
   private final InboxLog log;
-  private final FormEdits edits;
   private final SharedForms forms;
   private final Timers.Timer timer;
   private Runnable backlogListener = () -> {};
   private long nextIndex = 1;
   private long lastIndex;
 
-  SubmissionIndexer(Kernel kernel, InboxLog log, FormEdits edits, SharedForms forms) {
+  SubmissionIndexer(Kernel kernel, InboxLog log, SharedForms forms) {
     this.log = log;
-    this.edits = edits;
     this.forms = forms;
     transaction = kernel.getTransaction();
     timer = kernel.getTimers().createTimer(this::indexBacklog);
@@ -84,17 +82,16 @@ public final class SubmissionIndexer {
   }
 
   private void indexNote(long index, @Nullable NoteContent content) {
-    OdkHeader header = FormEdits.findHeader(content);
+    OdkHeader header = FormIds.findHeader(content);
     if (header != null) {
       StoredRecord stored = log.getRecords().requireAt(index);
       changeUseCount(stored, header, 1);
-      edits.linkSubmission(stored, header);
     }
   }
 
   private void onNoteErased(InboxEntry entry) {
     InboxEntry.Message message = entry.message();
-    OdkHeader header = FormEdits.findHeader(message == null ? null : message.content());
+    OdkHeader header = FormIds.findHeader(message == null ? null : message.content());
     if (header != null) {
       StoredRecord stored = Objects.requireNonNull(log.getRecords().findAt(entry.index()));
       if (stored.getFirstIndex() < nextIndex || stored.getFirstIndex() > lastIndex) {

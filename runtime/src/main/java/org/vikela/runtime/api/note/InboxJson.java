@@ -131,7 +131,8 @@ final class InboxJson {
   private static void putLinks(ObjectNode json, InboxEntry entry) {
     putMessageId(json, "retracts", entry.retractedId());
     putMessageId(json, "repeat_of", entry.repeatedMessageId());
-    putMessageId(json, "corrects", entry.correctedIds().stream().findFirst().orElse(null));
+    putMessageId(json, "corrects", entry.correctedId());
+    entry.replacedIds().forEach(id -> json.withArray("replaces").add(MessageIds.format(id)));
     if (entry.outOfOrder()) {
       json.put("out_of_order", true);
     }

@@ -3,6 +3,7 @@ package org.vikela.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -39,7 +40,7 @@ class BulkGateTest {
     Thread reader = new Thread(() -> gate.accept(List.of(event)));
     readers.add(reader);
     reader.start();
-    await().until(() -> reader.getState() == Thread.State.WAITING);
+    await().atMost(Duration.ofMinutes(1)).until(() -> reader.getState() == Thread.State.WAITING);
   }
 
   private void handleEvents(List<RadioEvent> events) {

@@ -264,7 +264,7 @@ class NodeIT {
     new CiphertextScanner(
             new DataDirectory(directory.resolve("program/devices/amina")),
             directory.resolve("share/vikela/keys"))
-        .flipBitOfText("pam1");
+        .flipBitOfText("diazepam1");
     startNode(AMINA);
     assertThat(runCommand(0, "status" + AMINA))
         .contains("flash damage", "outbox_note", saved.path("message_id").asText());

@@ -35,6 +35,7 @@ class ViolationReportIT {
       Files.write(directory.resolve("run/devices/0/store/commit.log"), new byte[0]);
       run.killDevice("sender");
       run.awaitExit(1);
+      assertThat(run.readLog()).contains("FAILED");
     }
 
     browser.setScreenSize(390, 800);

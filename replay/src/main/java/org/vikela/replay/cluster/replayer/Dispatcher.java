@@ -69,6 +69,11 @@ final class Dispatcher implements Connection.Listener<Message> {
     }
   }
 
+  @Override
+  public void onDialFailed(IOException cause) {
+    status.recordDialFailure(cause);
+  }
+
   /** Applies {@code loss} here and forwards it, also before the scheduler has started. */
   void spreadLoss(Message.MachineLost loss) {
     if (losses.add(loss)) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.history.ReplayerDisk;
@@ -41,6 +42,7 @@ final class RunStatus {
   private final Set<Integer> lostMachines = ConcurrentHashMap.newKeySet();
   private Set<ReplayerDisk> savedDisks = Set.of();
   private volatile @Nullable Checkpoint checkpoint;
+  private volatile @Nullable IOException lastDialFailure;
   private volatile boolean done;
 
   RunStatus(Components components, int replayer, long durationMicros, @Nullable Checkpoint saved)
@@ -82,6 +84,10 @@ final class RunStatus {
   void recordHello(Message.PeerHello hello) {
     knownDisks.add(new ReplayerDisk(hello.replayer(), hello.diskId()));
     firstHellos.putIfAbsent(hello.replayer(), hello);
+  }
+
+  void recordDialFailure(IOException failure) {
+    lastDialFailure = failure;
   }
 
   /** Ends the wait of a new run for {@code machine}. */
@@ -212,23 +218,35 @@ final class RunStatus {
   /** With no checkpoint, only a peer can tell a new run from one that has lost this disk. */
   private void awaitPeers(int startTimeoutMillis) {
     Set<Integer> neighbors = components.peers().getPeersByReplayer().keySet();
-    int remainingMillis = checkpoint != null ? REJOIN_WAIT_MILLIS : startTimeoutMillis;
-    for (; remainingMillis > 0 && !listAwaitedPeers().isEmpty(); remainingMillis -= POLL_MILLIS) {
-      if (remainingMillis % START_LOG_INTERVAL_MILLIS == 0
-          && remainingMillis < startTimeoutMillis) {
+    long startNanos = System.nanoTime();
+    long timeoutMillis = checkpoint != null ? REJOIN_WAIT_MILLIS : startTimeoutMillis;
+    long nextLogMillis = START_LOG_INTERVAL_MILLIS;
+    long elapsedMillis = 0;
+    while (elapsedMillis < timeoutMillis && !listAwaitedPeers().isEmpty()) {
+      if (elapsedMillis >= nextLogMillis) {
         logAwaitedMachines();
+        nextLogMillis += START_LOG_INTERVAL_MILLIS;
       }
       if (listRunningPeers().findAny().isPresent()) {
-        remainingMillis =
-            Math.min(remainingMillis, components.config().timing().failureTimeoutMillis());
+        timeoutMillis =
+            Math.min(
+                timeoutMillis, elapsedMillis + components.config().timing().failureTimeoutMillis());
       }
       Threads.sleepMillis(POLL_MILLIS);
+      elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
-    if (checkpoint == null && firstHellos.isEmpty() && !neighbors.isEmpty()) {
+    // ConcurrentHashMap.isEmpty can still be true after containsKey has ended the loop.
+    if (checkpoint == null
+        && !neighbors.isEmpty()
+        && neighbors.stream().noneMatch(firstHellos::containsKey)) {
       // The launcher would restart this process after an IOException, and the run would never end.
       throw new ScenarioException(
           "replayer " + replayer,
-          "cannot reach any of replayers " + neighbors + "; check --hosts and repeat the command");
+          "cannot reach any of replayers %s after %d s%s; check --hosts and repeat the command"
+              .formatted(
+                  neighbors,
+                  TimeUnit.MILLISECONDS.toSeconds(elapsedMillis),
+                  lastDialFailure == null ? "" : " (last dial: " + lastDialFailure + ")"));
     }
   }
 

@@ -25,6 +25,9 @@ public final class Connection<M> {
     void onMessage(Connection<M> connection, M message);
 
     void onClosed(Connection<M> connection, IOException cause);
+
+    /** Called on the dialer's thread when an attempt to connect fails. */
+    default void onDialFailed(IOException cause) {}
   }
 
   private final SocketChannel channel;

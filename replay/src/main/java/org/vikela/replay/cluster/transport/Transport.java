@@ -81,6 +81,7 @@ public final class Transport<M> {
               socket.connect(resolver.resolveAddress(), CONNECT_TIMEOUT_MILLIS);
               openConnection(socket, true).ifPresent(opened -> opened.readMessages(listener));
             } catch (IOException e) {
+              listener.onDialFailed(e);
               retryMillis = Math.min(MAX_RETRY_MILLIS, retryMillis + MIN_RETRY_MILLIS);
             }
             Threads.sleepMillis(retryMillis);

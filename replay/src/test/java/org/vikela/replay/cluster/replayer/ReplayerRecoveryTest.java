@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +107,19 @@ class ReplayerRecoveryTest {
     assertThatThrownBy(() -> startDevices(status))
         .isInstanceOf(ScenarioException.class)
         .hasMessageContaining("cannot reach any of replayers [1]");
+  }
+
+  @Test
+  void waitForPeersLastsItsTimeoutAndReportsTheLastDialFailure() throws IOException {
+    RunStatus status = openReplayer(1, "run").status();
+    status.recordDialFailure(new ConnectException("Connection refused"));
+    LockSupport.unpark(Thread.currentThread());
+    long startNanos = System.nanoTime();
+
+    assertThatThrownBy(() -> status.startDevices(10)).hasMessageContaining("Connection refused");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(10));
   }
 
   @Test

@@ -417,11 +417,11 @@ public final class Messages {
   }
 
   /**
-   * Evicts relayed attachments from a full flash, and returns whether it did. Only the device calls
-   * this.
+   * Evicts dispensable relayed copies from a full flash, and returns whether it did. Only the
+   * device calls this.
    */
   public boolean releaseFlash() {
-    return relay.buffer().evictFragments();
+    return relay.buffer().releaseFlash();
   }
 
   /** Takes time linear in the number of stored copies and of recent referrals. */

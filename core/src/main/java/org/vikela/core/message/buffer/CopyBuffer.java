@@ -35,16 +35,10 @@ public final class CopyBuffer {
   /** The limit on relayed copies, and separately on own copies. */
   public static final int MAX_COPIES = 131_072;
 
-  /** Flash that relayed copies leave free for the device's own inbox and outbox. */
-  private static final long FLASH_RESERVE_BYTES = 4L << 20;
-
   /**
    * Flash that other senders' fragments leave free for notes. Below half of it, they are evicted.
    */
-  public static final long FRAGMENT_RESERVE_BYTES = 4 * FLASH_RESERVE_BYTES;
-
-  /** Keeps an eviction within the deletions that a full store can still commit. */
-  private static final int MAX_EVICTIONS_PER_COMMIT = 256;
+  public static final long FRAGMENT_RESERVE_BYTES = 4 * RelaySpace.FLASH_RESERVE_BYTES;
 
   /** The notes that keep a spare token at a fence, whose own commit must have their rows. */
   private static final int MAX_KEPT_SPARES = 1_024;
@@ -54,8 +48,7 @@ public final class CopyBuffer {
   private final OwnIndexes ownIndexes;
   private final IdIndex<Copy> copiesById = new IdIndex<>(Copy::getMessageId);
   private final SortedCopies sorted = new SortedCopies();
-  private final RelayQuota quota = RelayQuota.createForNotes();
-  private final RelayQuota fragmentQuota = RelayQuota.createForFragments();
+  private final RelaySpace space;
   private final ChangeQueue changes;
   private final PriorityInheritance inheritance;
   private final TakerLog takers;
@@ -87,6 +80,12 @@ public final class CopyBuffer {
   public CopyBuffer(
       Kernel kernel, OwnIndexes ownIndexes, boolean priorityInherited, ChangeQueue changes) {
     transaction = kernel.getTransaction();
+    space =
+        new RelaySpace(
+            transaction,
+            RelayQuota.createForNotes(),
+            RelayQuota.createForFragments(),
+            this::discardCopy);
     this.ownIndexes = ownIndexes;
     this.changes = changes;
     inheritance = new PriorityInheritance(this, priorityInherited);
@@ -272,34 +271,30 @@ public final class CopyBuffer {
     transaction.put(MessageTables.SEALED_NOTE, encodeKey(copy), note.bytes());
     setTokenCount(copy, tokenCount, cause, peerIndex);
     inheritance.onCopyAdded(copy, peerIndex);
+    space.evictExcess(copy);
   }
 
-  /** Returns whether a note of a sender with no other copy here would be admitted. */
-  public boolean hasRelaySpace() {
-    return quota.getFreeBytes(getAvailableBytes()) > 0;
+  public RelaySpace getSpace() {
+    return space;
   }
 
-  /** Returns whether the sender and the stream of {@code copy} are within their share of space. */
-  public boolean hasRelaySpaceFor(Copy copy, boolean urgent) {
-    return copy.isFragment()
-        ? fragmentQuota.canAdmit(copy, false, transaction.getFreeBytes() - FRAGMENT_RESERVE_BYTES)
-        : quota.canAdmit(copy, urgent, getAvailableBytes());
+  /**
+   * Discards some delivered copies or relayed fragments if notes are short of flash, and returns
+   * whether it did.
+   */
+  public boolean releaseFlash() {
+    return space.releaseFlash() || evictFragments();
   }
 
-  /** Discards some relayed fragments if notes are short of flash, and returns whether it did. */
-  public boolean evictFragments() {
+  private boolean evictFragments() {
     if (relayedFragmentCount == 0 || transaction.getFreeBytes() >= FRAGMENT_RESERVE_BYTES / 2) {
       return false;
     }
     listCopies(copy -> copy.isFragment() && !isOwn(copy)).stream()
-        .limit(MAX_EVICTIONS_PER_COMMIT)
+        .limit(RelaySpace.MAX_EVICTIONS_PER_COMMIT)
         .forEach(this::discardCopy);
     transaction.requireCommit();
     return true;
-  }
-
-  private long getAvailableBytes() {
-    return transaction.getFreeBytes() - FLASH_RESERVE_BYTES;
   }
 
   /** Commits a debit or credit in this step. A {@code tokenCount} of 0 deletes the copy. */
@@ -475,14 +470,16 @@ public final class CopyBuffer {
     if (copy.isFragment() && isOwn(copy)) {
       ownFragmentCount += sign;
       ownStatusCount += copy.isStatus() ? sign : 0;
-    } else if (copy.isFragment()) {
-      relayedFragmentCount += sign;
-      fragmentQuota.updateUsage(copy, sign);
     } else if (isOwn(copy)) {
       ownCount += sign;
       placeholderCount += copy.isPlaceholder() ? sign : 0;
     } else {
-      quota.updateUsage(copy, sign);
+      relayedFragmentCount += copy.isFragment() ? sign : 0;
+      if (sign > 0) {
+        space.addCopy(copy);
+      } else {
+        space.removeCopy(copy);
+      }
     }
   }
 

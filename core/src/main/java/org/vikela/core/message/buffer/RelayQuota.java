@@ -1,13 +1,17 @@
 package org.vikela.core.message.buffer;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the space for relayed copies among senders with a dynamic threshold: a note is admitted
  * while the usage of its sender plus that of its stream is below a multiple of the free space. One
  * busy stream gets most of an idle buffer, yet space always remains for every other stream, and no
- * copy is evicted, which would destroy its tokens.
+ * undelivered copy is evicted. A delivered copy, which waits only for a second member of its
+ * facility, is charged to nobody and uses the space that is left.
  */
 final class RelayQuota {
   private static final long NOTE_CAPACITY_BYTES = 512L << 20;
@@ -22,11 +26,19 @@ final class RelayQuota {
   private static final int URGENT_FREE_SPACE_FACTOR = 6;
   private static final int ANY_DESTINATION = -1;
 
+  /** Delivered copies are refused well before they are evicted, so that none replaces another. */
+  private static final double DELIVERED_ADMISSION_SHARE = 0.75;
+
   private final Map<Long, Long> chargedBytesByKey = new HashMap<>();
   private final long capacityBytes;
   private long chargedBytes;
 
-  private RelayQuota(long capacityBytes) {
+  /** In the order in which they became known as delivered. */
+  private final Set<Copy> deliveredCopies = new LinkedHashSet<>();
+
+  private long deliveredBytes;
+
+  RelayQuota(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
@@ -38,9 +50,44 @@ final class RelayQuota {
     return new RelayQuota(FRAGMENT_CAPACITY_BYTES);
   }
 
-  /** Charges for {@code copy} if {@code sign} is 1, and releases the charge if it is -1. */
-  void updateUsage(Copy copy, int sign) {
-    long delta = sign * Math.max(MIN_CHARGE_BYTES, copy.getSizeBytes());
+  void addCopy(Copy copy, boolean delivered) {
+    if (delivered) {
+      deliveredCopies.add(copy);
+      deliveredBytes += computeCharge(copy);
+    } else {
+      updateUsage(copy, computeCharge(copy));
+    }
+  }
+
+  void removeCopy(Copy copy) {
+    if (deliveredCopies.remove(copy)) {
+      deliveredBytes -= computeCharge(copy);
+    } else {
+      updateUsage(copy, -computeCharge(copy));
+    }
+  }
+
+  boolean isDelivered(Copy copy) {
+    return deliveredCopies.contains(copy);
+  }
+
+  @Nullable Copy findOldestDelivered() {
+    return deliveredCopies.isEmpty() ? null : deliveredCopies.iterator().next();
+  }
+
+  boolean isOverCapacity() {
+    return chargedBytes + deliveredBytes > capacityBytes;
+  }
+
+  boolean canAdmitDelivered() {
+    return chargedBytes + deliveredBytes < DELIVERED_ADMISSION_SHARE * capacityBytes;
+  }
+
+  private static long computeCharge(Copy copy) {
+    return Math.max(MIN_CHARGE_BYTES, copy.getSizeBytes());
+  }
+
+  private void updateUsage(Copy copy, long delta) {
     chargedBytes += delta;
     addUsage(createKey(copy.getSender(), ANY_DESTINATION), delta);
     addUsage(createKey(copy.getSender(), copy.getDestination()), delta);

@@ -111,6 +111,12 @@ final class LivePaths {
     return path == null ? NO_PATH : path.nextHop();
   }
 
+  /** As {@link #findNextHop(int)}, but prefers any other member to {@code holderIndex}. */
+  int findNextHop(int destination, int holderIndex) {
+    Path path = holderIndex == NO_PATH ? null : findMemberPath(destination, holderIndex);
+    return path != null && isLive(path) ? path.nextHop() : findNextHop(destination);
+  }
+
   /** Returns the device at the end of the path that {@link #findNextHop} starts. */
   int findRecipient(int destination) {
     Path path = findLivePath(destination);
@@ -153,7 +159,7 @@ final class LivePaths {
     Path path =
         membership.findFacility(destination) == null
             ? paths.get(destination)
-            : findMemberPath(destination);
+            : findMemberPath(destination, NO_PATH);
     return path != null && isLive(path) ? path : null;
   }
 
@@ -281,10 +287,10 @@ final class LivePaths {
     remainingRecheckCount--;
   }
 
-  private @Nullable Path findMemberPath(int facility) {
+  private @Nullable Path findMemberPath(int facility, int excludedIndex) {
     Path best = null;
     for (int memberIndex : membership.listRecipients(facility)) {
-      Path path = paths.get(memberIndex);
+      Path path = memberIndex == excludedIndex ? null : paths.get(memberIndex);
       if (path != null && (best == null || path.originMicros() > best.originMicros())) {
         best = path;
       }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 
 /**
@@ -33,7 +34,15 @@ final class SourceQuotas {
     return quotasByPeer.computeIfAbsent(peerIndex, Quota::new);
   }
 
-  /** What one peer has placed. Copies that have left are subtracted in amortized constant time. */
+  private boolean hasDeparted(long messageId) {
+    Copy copy = buffer.findCopy(messageId);
+    return copy == null || buffer.getSpace().isDelivered(copy);
+  }
+
+  /**
+   * What one peer has placed. Copies that have left or are delivered are subtracted in amortized
+   * constant time.
+   */
   final class Quota {
     private final int peerIndex;
     private final Map<Long, Long> chargesById = new HashMap<>();
@@ -72,7 +81,7 @@ final class SourceQuotas {
     }
 
     private void removeDeparted() {
-      chargesById.keySet().removeIf(messageId -> buffer.findCopy(messageId) == null);
+      chargesById.keySet().removeIf(SourceQuotas.this::hasDeparted);
       chargedBytes = chargesById.values().stream().mapToLong(Long::longValue).sum();
       sweepCount = Math.max(MIN_SWEEP_COUNT, 2 * chargesById.size());
       nextSweepMicros = clock.getMonotonicMicros() + SWEEP_INTERVAL_MICROS;

@@ -154,7 +154,7 @@ final class TokenPolicy {
     } else if (peerTokenCount > 0 && peerTokenCount < senderTokenCount && canRefillSender(copy)) {
       tokenCount = Math.max(1, tokenCount);
     }
-    int nextHop = paths.findNextHop(copy.getDestination());
+    int nextHop = findNextHop(copy);
     if (isOnPath(copy)) {
       int peerSpareCount = peerTokenCount - (copy.getSender() == peerIndex ? 1 : 0);
       tokenCount = Math.max(tokenCount, peerSpareCount > 0 ? 0 : 1);
@@ -165,11 +165,16 @@ final class TokenPolicy {
         : Math.max(0, Math.min(tokenCount, spareCount - 1));
   }
 
+  /** A delivered copy needs a member other than the one who has it. */
+  private int findNextHop(Copy copy) {
+    return paths.findNextHop(copy.getDestination(), receipts.findHolderIndex(copy));
+  }
+
   private boolean isOnPath(Copy copy) {
     if (session.getPlan().isNarrowband()) {
       return gatewayPaths.isOnPath(session, copy);
     }
-    return paths.findNextHop(copy.getDestination()) == peerIndex
+    return findNextHop(copy) == peerIndex
         || uplinkPaths.isOnPath(session, copy)
         || gatewayPaths.isOnPath(session, copy);
   }

@@ -76,6 +76,9 @@ final class TransferSender {
   /** The streams over the peer's quota, and whether that applies to their urgent notes too. */
   private final Map<StreamId, Boolean> streamsOverQuota = new HashMap<>();
 
+  /** The streams whose delivered copies the peer refuses, which says nothing of their others. */
+  private final Set<StreamId> replicaStreamsOverQuota = new HashSet<>();
+
   private final Deque<SentRecord> unanswered = new ArrayDeque<>();
   private final List<Copy> heldBackCopies = new ArrayList<>();
   private final UrgentExpectation expectation = new UrgentExpectation();
@@ -134,6 +137,7 @@ final class TransferSender {
   void resetAllowances() {
     queue.resetAllowances();
     streamsOverQuota.clear();
+    replicaStreamsOverQuota.clear();
     fragments.clearQuotas();
   }
 
@@ -175,7 +179,11 @@ final class TransferSender {
   }
 
   boolean isOverQuota(Copy copy) {
-    if (copy.isFragment()) {
+    if (!replicaStreamsOverQuota.isEmpty()
+        && replicaStreamsOverQuota.contains(copy.getStream())
+        && policy.isReplica(copy)) {
+      return true;
+    } else if (copy.isFragment()) {
       return fragments.isOverQuota(copy);
     }
     Boolean urgentRefused =
@@ -346,7 +354,9 @@ final class TransferSender {
         enqueueBody(copy, policy.isReplica(copy));
       }
       case OVER_QUOTA -> {
-        if (copy.isFragment()) {
+        if (policy.isReplica(copy) && !policy.isDirect(copy)) {
+          replicaStreamsOverQuota.add(copy.getStream());
+        } else if (copy.isFragment()) {
           fragments.markOverQuota(copy);
         } else {
           streamsOverQuota.merge(copy.getStream(), copy.isUrgent(), Boolean::logicalOr);

@@ -40,6 +40,10 @@ public final class RumorLog {
   /** The keys of the stored rows, oldest first. After a lost row, serials do not reveal them. */
   private final Deque<Long> rowKeys = new ArrayDeque<>();
 
+  /** The rumors that a full log has dropped, and that are still found. They are not stored. */
+  private final List<Rumor> retainedRumors = new ArrayList<>();
+
+  private Predicate<Rumor> retentionTest = rumor -> false;
   private long firstSerial;
   private long storedEndSerial;
 
@@ -50,6 +54,11 @@ public final class RumorLog {
     kernel.getTransaction().getCommitted().scan(table, this::loadRow);
     firstSerial = storedEndSerial - rumors.size();
     rumors.forEach(rumor -> rumor.serial += (int) firstSerial);
+  }
+
+  /** Keeps finding each rumor that a full log drops, while it satisfies {@code retentionTest}. */
+  public void setRetentionTest(Predicate<Rumor> retentionTest) {
+    this.retentionTest = retentionTest;
   }
 
   /** Returns a view of the rumors learned in the last {@code windowMicros}, oldest first. */
@@ -69,7 +78,7 @@ public final class RumorLog {
   /** Returns whether {@code rumor} is in the log, and has at least {@code startSerial}. */
   public boolean containsFrom(Rumor rumor, long startSerial) {
     return rumor.equals(find(rumor.getId()))
-        && firstSerial + (rumor.serial - (int) firstSerial) >= startSerial;
+        && firstSerial + (rumor.serial - (int) firstSerial) >= Math.max(firstSerial, startSerial);
   }
 
   /** Returns whether {@code rumor} may still be offered to others than its target. */
@@ -105,7 +114,7 @@ public final class RumorLog {
   /** Adds {@code rumor} in place of a known one with its id, whose target may have lost it. */
   public void addAgain(Rumor rumor) {
     if (rumors.size() >= capacity) {
-      dropOldest(capacity / 8);
+      dropOldest(capacity / 8, retentionTest);
     }
     rumor.learnedMinutes = getNowMinutes();
     index(rumor);
@@ -115,7 +124,10 @@ public final class RumorLog {
   /** Gives {@code rumor}, which is in the log, {@code tokenCount} more tokens. */
   public void addTokens(Rumor rumor, int tokenCount) {
     rumor.addTokens(tokenCount);
-    recipients[rumor.serial - (int) firstSerial] = ANY_PEER;
+    int index = rumor.serial - (int) firstSerial;
+    if (index >= 0) {
+      recipients[index] = ANY_PEER;
+    }
   }
 
   public void dropExpired() {
@@ -123,7 +135,7 @@ public final class RumorLog {
     while (count < rumors.size() && isOlderThan(rumors.get(count), RETENTION_MINUTES)) {
       count++;
     }
-    dropOldest(count);
+    dropOldest(count, rumor -> false);
   }
 
   /** Returns the serial that the next rumor gets. */
@@ -180,12 +192,13 @@ public final class RumorLog {
     rumorsById.add(rumor);
   }
 
-  private void dropOldest(int count) {
+  private void dropOldest(int count, Predicate<Rumor> isRetained) {
+    retainedRumors.removeIf(rumor -> removeUnless(rumor, retentionTest));
     List<Rumor> oldest = rumors.subList(0, count);
     for (Rumor rumor : oldest) {
       firstSerial++;
-      if (rumor.equals(find(rumor.getId()))) {
-        rumorsById.remove(rumor.getId());
+      if (!removeUnless(rumor, isRetained)) {
+        retainedRumors.add(rumor);
       }
       if (rumor.lastInRow) {
         kernel
@@ -195,6 +208,17 @@ public final class RumorLog {
     }
     oldest.clear();
     System.arraycopy(recipients, count, recipients, 0, rumors.size());
+  }
+
+  /** Returns whether {@code rumor} is no longer found. */
+  private boolean removeUnless(Rumor rumor, Predicate<Rumor> isRetained) {
+    if (!rumor.equals(find(rumor.getId()))) {
+      return true;
+    } else if (isRetained.test(rumor)) {
+      return false;
+    }
+    rumorsById.remove(rumor.getId());
+    return true;
   }
 
   /** Stores the rumors since the last commit under the serial that follows them. */

@@ -199,7 +199,7 @@ public final class NoteIntake {
     } else if (receipt != null) {
       return Reply.ofReceipt(receipt);
     }
-    return buffer.hasRelaySpace() ? Reply.ACCEPTED : Reply.REFUSED;
+    return buffer.getSpace().requestSpace() ? Reply.ACCEPTED : Reply.REFUSED;
   }
 
   /**
@@ -228,7 +228,7 @@ public final class NoteIntake {
           : receiveTokens(note.getMessageId(), tokenCount, sourceIndex);
     } else if (stream.sender() == selfIndex || relay.inbox().isHeldBack(note.getMessageId())) {
       return Reply.REFUSED;
-    } else if (!buffer.hasRelaySpaceFor(copy, urgent)) {
+    } else if (!buffer.getSpace().requestSpaceFor(copy, urgent, relay.receipts().isHeld(copy))) {
       return Reply.OVER_QUOTA;
     } else if (tokenCount > 0) {
       buffer.addCopy(copy, note, tokenCount, Cause.RECEIVED, sourceIndex);

@@ -1,5 +1,6 @@
 package org.vikela.core.message.relay;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -64,6 +65,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
       Outbox outbox,
       ChangeQueue changes) {
     log = new RumorLog(kernel, MessageTables.RECEIPT, MAX_RECEIPTS);
+    log.setRetentionTest(receipt -> buffer.findCopy(receipt.getId()) != null);
     clock = kernel.getClock();
     this.membership = membership;
     this.incarnations = incarnations;
@@ -72,6 +74,10 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     this.outbox = outbox;
     this.changes = changes;
     observer = kernel.getReceiptObserver();
+    buffer.getSpace().setDeliveryTest(this::isDelivered);
+    buffer.listCopies(this::isDelivered).stream()
+        .sorted(Comparator.comparingLong(Copy::getCreatedMicros))
+        .forEach(this::releaseCharge);
   }
 
   @Override
@@ -157,6 +163,17 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
         && outbox.getFacilities().isSealedForEarlierKey(facility, () -> buffer.readHeader(copy));
   }
 
+  /** Returns whether {@code copy} is delivered, and nothing suggests that its holder is lost. */
+  public boolean isHeld(Copy copy) {
+    return isDelivered(copy) && !mayBeLost(copy);
+  }
+
+  /** Returns the device that the receipt of {@code copy} names, or {@link Rumor#NO_PEER}. */
+  public int findHolderIndex(Copy copy) {
+    Holder holder = findHolder(copy);
+    return holder == null ? Rumor.NO_PEER : holder.deviceIndex();
+  }
+
   /** Returns whether the receipt of {@code copy} names a device other than {@code deviceIndex}. */
   public boolean namesOtherHolder(Copy copy, int deviceIndex) {
     Holder holder = findHolder(copy);
@@ -202,12 +219,21 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     }
     if (log.add(receipt)) {
       changes.addRumor(receipt);
+      if (copy != null && isDelivered(copy)) {
+        releaseCharge(copy);
+      }
       if (copy != null && copy.isRetained() && copy.getTokenCount() > 0) {
         buffer.requeueCopy(copy);
       }
       if (receipt.getInformedPeer() != Rumor.NO_PEER) {
         observer.onReceipt(receipt.getId(), receipt.getInformedPeer());
       }
+    }
+  }
+
+  private void releaseCharge(Copy delivered) {
+    if (delivered.getTokenCount() > 0 && !buffer.isOwn(delivered)) {
+      buffer.getSpace().markDelivered(delivered);
     }
   }
 

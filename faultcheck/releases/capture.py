@@ -344,11 +344,17 @@ class Capture:
         for node in self.programme.nodes:
             if (node.data_directory / "store").exists():
                 with self.connect_nodes(node):
-                    if self.has_facilities and node.name not in ("clinic", "grace"):
+                    is_locked = node.read_json("/v1/status").get("notes_locked")
+                    if (
+                        self.has_facilities
+                        and node.name not in ("clinic", "grace")
+                        and not is_locked
+                    ):
                         # An erasure empties the log, which keeps the archive small.
                         node.call_api("PUT", "/v1/drafts/erased", {})
                         node.call_api("DELETE", "/v1/drafts/erased")
-                    answers = {path: node.read_json(path) for path in self.list_paths(node)}
+                    paths = ["/v1/status"] if is_locked else self.list_paths(node)
+                    answers = {path: node.read_json(path) for path in paths}
                 write_json(self.directory / "answers" / f"{node.name}.json", answers)
         write_json(self.directory / "posts.json", self.webhook.posts)
         commands = ["list", "invitations"] if self.has_facilities else ["list"]

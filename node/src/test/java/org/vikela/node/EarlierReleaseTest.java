@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.vikela.core.identity.Hashes;
 import org.vikela.node.testing.CapturedRelease;
@@ -43,6 +45,26 @@ class EarlierReleaseTest {
         }
         node.stopNode();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3.0, clinic, 3", "0.4.0, grace, 4", "0.5.0, grace, 4"})
+  void notesThatOnlyADateKeptValidAreWholeOnceAccepted(
+      String version, String device, int expectedCount) throws Exception {
+    new CapturedRelease(version).extractProgram(program.getDirectory());
+    JsonNode answers = CapturedRelease.readAnswers(program.getDirectory(), device);
+    List<JsonNode> notes =
+        CapturedRelease.listNotesValidByDate(
+            answers.get(CapturedRelease.INBOX_PATH).get("entries"));
+    TestNode node = program.startNode(device);
+
+    assertThat(notes).hasSize(expectedCount);
+    for (JsonNode note : notes) {
+      byte[] accepted =
+          node.callApi("POST", "/v1/inbox/" + note.get("index") + "/accept").getBytes();
+      assertThat(new ObjectMapper().readTree(accepted).get("body_base64"))
+          .isEqualTo(note.get("body_base64"));
     }
   }
 

@@ -122,7 +122,7 @@ final class RegisterReader {
     }
   }
 
-  /** Reads a CSV file, or a workbook's only sheet or the one named {@code register}. */
+  /** Reads a CSV file, or a workbook's only visible sheet or the one named {@code register}. */
   void addFile(Path file, Defaults defaults) {
     String text =
         file.toString().matches("(?i).*\\.xlsx")
@@ -184,7 +184,8 @@ final class RegisterReader {
       }
     }
     throw new ScenarioException(
-        workbook.toString(), "expected one sheet, or one named register; found " + sheets.keySet());
+        workbook.toString(),
+        "expected one visible sheet, or one named register; found " + sheets.keySet());
   }
 
   private void addRow(CsvRow row, Defaults defaults) {

@@ -3,6 +3,10 @@ package org.vikela.cli.device;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Standing;
 
 /** Ids are text, and a register that may have respelled one changes nothing. */
@@ -60,8 +65,46 @@ class AmbiguousRegisterTest extends RegisterFixture {
     assertThat(getStanding("amina")).isEqualTo(Standing.RETIRED);
     assertThat(getStanding("relay")).isEqualTo(Standing.ENROLLED);
     assertThat(readInvitations()).map(card -> card.enrolment().deviceId()).containsExactly("juma");
+    options[1] = "--revoke-missing=joy";
     assertThat(runWithRegister("sync", register, options)).isZero();
-    assertThat(output).contains("Nothing to change");
+    assertThat(output).contains("already revoked", "already retired", "Nothing to change");
+  }
+
+  @Test
+  void retiredDeviceIsRevoked() throws IOException {
+    String register = "device_id\ngrace\namina\n";
+    assertThat(runWithRegister("sync", register, "--apply", "--retire-missing=joy")).isZero();
+
+    assertThat(runWithRegister("sync", register, "--apply", "--revoke-missing=joy")).isZero();
+
+    assertThat(getStanding("joy")).isEqualTo(Standing.REVOKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--revoke-missing=jo", "--retire-missing=JOY", "--revoke-missing=ward"})
+  void withdrawalOfAnUnknownDeviceFails(String option) throws IOException {
+    assertThat(runProgram("retire", "joy")).isZero();
+
+    assertThat(runWithRegister("sync", "device_id\ngrace\namina\n", "--apply", option))
+        .isEqualTo(2);
+
+    assertThat(output).contains("no device is enrolled or invited as " + option.split("=", 2)[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hidden", "veryHidden"})
+  void hiddenSheetIsNotRead(String state) throws IOException {
+    Path file = TestWorkbooks.writeWorkbook(directory, REGISTER + "juma,Juma,Kisian,ward,", "0");
+    try (FileSystem archive = FileSystems.newFileSystem(file)) {
+      Path part = archive.getPath("xl/workbook.xml");
+      Files.writeString(
+          part, Files.readString(part).replace("2\" state=\"visible", "2\" state=\"" + state));
+    }
+
+    assertThat(runProgram("sync", "--csv", file.toString(), "--apply")).as(output).isEqualTo(2);
+
+    assertThat(output).contains("missing column device_id");
+    assertThat(readInvitations()).isEmpty();
   }
 
   @ParameterizedTest

@@ -40,7 +40,12 @@ public final class RevokedHandsets {
   RevokedHandsets(Kernel kernel, Roster roster, int storedVersion) {
     this.kernel = kernel;
     this.roster = roster;
-    ByteReader record = new ByteReader(kernel.readCounterRecord(CounterRecord.REVOKED_HANDSETS));
+    byte[] formerRecord = kernel.readCounterRecord(CounterRecord.WITHDRAWN_HANDSETS);
+    ByteReader record =
+        new ByteReader(
+            formerRecord.length > 0
+                ? formerRecord
+                : kernel.readCounterRecord(CounterRecord.REVOKED_HANDSETS));
     omittedVersion =
         record.hasRemaining() ? (int) record.readVarint() : kernel.getRevocationVersion();
     while (record.hasRemaining()) {
@@ -49,6 +54,15 @@ public final class RevokedHandsets {
               (int) record.readVarint(),
               (int) record.readVarint(),
               record.readFixed(FINGERPRINT_BYTES)));
+    }
+    if (formerRecord.length > 0) {
+      // A roster that is behind the counter may lack a revocation that followed the retirement.
+      if (roster.getVersion() >= kernel.getRevocationVersion()) {
+        handsets.removeIf(
+            handset ->
+                roster.getStanding(handset.index(), handset.generation()) == Standing.RETIRED);
+      }
+      saveRecord();
     }
     if (storedVersion > kernel.getRevocationVersion()) {
       omittedVersion = Math.max(omittedVersion, storedVersion);

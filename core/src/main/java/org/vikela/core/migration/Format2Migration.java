@@ -96,6 +96,7 @@ public final class Format2Migration {
   private static List<RowConverter> listConverters() {
     return List.of(
         new Format2Roster(),
+        new Format2Catalog(),
         InboxConverter::convertRows,
         new Format2Outbox(),
         new SearchIndexConverter(),

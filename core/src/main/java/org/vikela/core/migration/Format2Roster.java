@@ -5,11 +5,10 @@ import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Deletes the times by which format 2 ordered catalog entries and withdrawals of handsets, and
- * stores the withdrawals of a fork as ordinary entries.
+ * Deletes the times by which format 2 ordered the withdrawals of handsets, and stores the
+ * withdrawals of a fork as ordinary entries.
  */
 final class Format2Roster implements RowConverter {
-  private static final Table RELEASE_TIMES = new Table(48, "catalog_release_time");
   private static final Table ROSTER_STATE = new Table(8, "roster_state");
   private static final Table ROSTER_ENTRIES = new Table(2, "roster_update");
   private static final byte FORKED_WITHDRAWAL_PREFIX = 3;
@@ -20,7 +19,6 @@ final class Format2Roster implements RowConverter {
 
   @Override
   public void convertRows(Conversion conversion) {
-    conversion.dropTable(RELEASE_TIMES);
     conversion.scanOldRows(
         ROSTER_STATE,
         (key, row) -> {

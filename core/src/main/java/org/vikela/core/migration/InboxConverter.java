@@ -28,8 +28,8 @@ import org.vikela.core.wire.FieldReader;
 
 /**
  * Turns each chain of format 2 inbox rows into one record, at the same indexes. The payloads stay.
- * An entry keeps its status: one that a revoked handset wrote, and that was not quarantined,
- * becomes accepted.
+ * A record gets the marks and decisions of people, and none of the verdicts that format 2 drew from
+ * dates, since every member would take those for a person's.
  */
 final class InboxConverter {
   private static final int ROWS_PER_FLUSH = 1_024;
@@ -201,11 +201,12 @@ final class InboxConverter {
         facts = facts.without(mark);
       }
     }
-    if (quarantined) {
-      // Whatever caused the quarantine, only a person or a colleague ends it.
-      facts = facts.without(isRevoked(record.stream()) ? Fact.DECIDED : Fact.RECEIVED);
-    } else if (record.isNote() && isRevoked(record.stream())) {
-      facts = facts.with(Fact.DECIDED);
+    StreamId stream = record.stream();
+    Standing standing = membership.getStanding(stream.sender(), stream.senderIncarnation());
+    // Format 2 took a retirement for a revocation. Only a person or a colleague ends any other
+    // quarantine.
+    if (quarantined && standing != Standing.RETIRED) {
+      facts = facts.without(standing == Standing.REVOKED ? Fact.DECIDED : Fact.RECEIVED);
     }
     stored.record = record.withFacts(facts);
   }
@@ -229,11 +230,8 @@ final class InboxConverter {
     StoredRecord retraction = records.findNote(sender, retractionId);
     StoredRecord retracted = records.findNote(sender, retractedId);
     StoredRecord signed = retraction == null ? retracted : retraction;
-    boolean accepted = signed != null && isRevoked(signed.record.stream());
+    boolean accepted = retraction != null && retraction.record.facts().isSet(Fact.DECIDED);
     if (retraction != null) {
-      retraction.record =
-          retraction.record.withFacts(
-              retraction.record.facts().withMark(Fact.DECIDED, accepted ? true : null));
       addReferences(retraction, retractedId, null);
     }
     if (retracted != null && signed != null) {
@@ -275,9 +273,5 @@ final class InboxConverter {
             stored.record.requireNote().withMissingReferences(retractedId, List.of(), digest));
     records.saveRecord(stored);
     records.indexRecord(stored);
-  }
-
-  private boolean isRevoked(StreamId stream) {
-    return membership.getStanding(stream.sender(), stream.senderIncarnation()) == Standing.REVOKED;
   }
 }

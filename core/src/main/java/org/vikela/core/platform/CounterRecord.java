@@ -26,7 +26,12 @@ public enum CounterRecord {
   DATA_USAGE(21),
 
   /** The latest revoked handsets; at most 40 bytes. */
-  REVOKED_HANDSETS(13);
+  REVOKED_HANDSETS(15),
+  /**
+   * The same of release 0.5.0, which also lists retired handsets. A write of {@link
+   * #REVOKED_HANDSETS} deletes it.
+   */
+  WITHDRAWN_HANDSETS(13);
 
   private final int tag;
 
@@ -53,7 +58,10 @@ public enum CounterRecord {
   private byte[] encodeRecords(CommitCounter counter, byte[] value) {
     FieldWriter fields = new FieldWriter();
     for (CounterRecord record : values()) {
-      fields.writeBytes(record.tag, record == this ? value : record.readFrom(counter));
+      byte[] bytes = record == this ? value : record.readFrom(counter);
+      if (bytes.length > 0 && (this != REVOKED_HANDSETS || record != WITHDRAWN_HANDSETS)) {
+        fields.writeBytes(record.tag, bytes);
+      }
     }
     return fields.toByteArray();
   }

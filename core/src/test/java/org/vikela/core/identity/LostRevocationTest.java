@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.Services;
 import org.vikela.core.kernel.DeviceSettings;
@@ -49,6 +50,23 @@ class LostRevocationTest {
 
     assertThat(deliverNote(stolen)).isEqualTo(InboxEntry.Kind.QUARANTINED);
     assertThat(deliverNote(worker)).isEqualTo(InboxEntry.Kind.MESSAGE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REVOKED_HANDSETS", "WITHDRAWN_HANDSETS"})
+  void retirementDoesNotEndAForgottenRevocation(CounterRecord storedAs) {
+    original.revokeDevice(stolen, clinic);
+    byte[] record = CounterRecord.REVOKED_HANDSETS.readFrom(clinic.getCounter());
+    CounterRecord.REVOKED_HANDSETS.writeTo(clinic.getCounter(), new byte[0]);
+    storedAs.writeTo(clinic.getCounter(), record);
+    wipeClinic();
+
+    restored.getAuthority().retire(stolen.getDeviceId());
+    restored.pushRoster(clinic);
+    clinic.boot();
+
+    assertThat(clinic.read(Services::membership).getStanding(stolen.getIndex(), 1))
+        .isEqualTo(Standing.REVOKED);
   }
 
   @ParameterizedTest

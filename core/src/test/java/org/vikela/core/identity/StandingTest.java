@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.vikela.core.Services;
+import org.vikela.core.message.api.InboxChanges;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -54,6 +56,20 @@ class StandingTest {
   }
 
   @Test
+  void changeFeedListsANoteWhoseReplacedHandsetIsRetired() {
+    TestApp.sendNote(worker, clinic, "referral");
+    network.runSessions(worker, clinic);
+    authority.enrollReplacement(worker);
+    authority.pushRoster(clinic);
+    String cursor = listChanges(InboxChanges.START_CURSOR).nextCursor();
+
+    signer.retireReplacedHandsets(workerId);
+    authority.pushRoster(clinic);
+
+    assertThat(listChanges(cursor).entries()).hasSize(1);
+  }
+
+  @Test
   void listenerGetsTheIndexOfAnEntryThatAPeerRelays() {
     List<Integer> indexes = new ArrayList<>();
     clinic.read(Services::membership).addStandingListener(indexes::add);
@@ -74,6 +90,10 @@ class StandingTest {
     assertThat(membership.findMemberAt(0, 0)).isEqualTo(original);
     assertThat(membership.findMemberAt(0, edited.version() - 1)).isEqualTo(original);
     assertThat(membership.findMemberAt(0, edited.version() + 1)).isEqualTo(edited);
+  }
+
+  private InboxChanges listChanges(String cursor) {
+    return clinic.call(services -> services.messages().getInbox().listChanges(cursor, 10));
   }
 
   /** Returns the standings of the worker's first three handsets on the clinic. */

@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
@@ -263,18 +266,36 @@ class AttachmentOutcomeTest extends NoteFixture {
     assertThat(TestAttachments.listReceived(destination).get(1).transferredBytes()).isZero();
   }
 
-  @Test
-  void announcedAttachmentOfAReplacedHandsetArrivesAfterItsSuccessorsRevocation() {
+  @ParameterizedTest
+  @CsvSource({
+    "retire, COMPLETE",
+    "replace, COMPLETE",
+    "replace retire-replaced revoke, COMPLETE",
+    "replace revoke, UNDELIVERABLE",
+    "replace revoke-replaced, UNDELIVERABLE",
+    "retire revoke, UNDELIVERABLE"
+  })
+  void announcedAttachmentIsRefusedOnlyIfItsOwnHandsetIsRevoked(
+      String commands, AttachmentState expectedState) {
     long messageId = sendReferral(PHOTO.withSuccessor());
     network.runSessions(sender, destination);
     addAttachment(messageId, TestAttachments.createPhoto("second.jpg", 20_000));
     network.runSessions(sender, carrier);
-    authority.enrollReplacement(sender);
-    authority.revokeDevice(sender, destination);
+    ProgramAuthority signer = authority.getAuthority();
+    for (String command : commands.split(" ", -1)) {
+      switch (command) {
+        case "replace" -> authority.enrollReplacement(sender);
+        case "retire" -> signer.retire(sender.getDeviceId());
+        case "revoke" -> signer.revoke(sender.getDeviceId());
+        case "retire-replaced" -> signer.retireReplacedHandsets(sender.getDeviceId());
+        default -> signer.revokeReplacedHandsets(sender.getDeviceId());
+      }
+    }
+    authority.pushRoster(destination);
 
     network.runSessions(carrier, destination);
 
-    assertReceivedStates(AttachmentState.COMPLETE, AttachmentState.COMPLETE);
+    assertReceivedStates(AttachmentState.COMPLETE, expectedState);
   }
 
   /** A destination that is short of flash takes the note, and refuses its fragments. */

@@ -8,11 +8,18 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Services;
+import org.vikela.core.identity.Roster;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
+import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
@@ -21,11 +28,17 @@ import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
 import org.vikela.core.testing.TestNetwork;
+import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /** What an upgrade does between members. The captured directories cover one device's entries. */
 class InboxConverterTest {
+  private static final int READ_TAG = 1;
+  private static final int ANSWERED_TAG = 2;
+  private static final int FORWARDED_TAG = 3;
+  private static final int ACCEPT_COUNT_TAG = 6;
+
   private final TestNetwork network = new TestNetwork(3);
   private final TestAuthority authority = new TestAuthority(network);
   private final TestDevice worker = network.getDevice(0);
@@ -42,7 +55,7 @@ class InboxConverterTest {
   }
 
   @Test
-  void acceptanceByTheUpgradeReachesAColleagueWhoHadCopiedTheNote() {
+  void acceptanceBeforeTheUpgradeReachesAColleagueWhoHadCopiedTheNote() {
     authority.revokeDevice(worker, member);
     network.runSessions(member, colleague, member);
     List<WriteBatch.Write> writes = new ArrayList<>();
@@ -56,11 +69,46 @@ class InboxConverterTest {
                 writes.add(new WriteBatch.Write(table, key, Arrays.copyOf(row, row.length - 1))));
     restartWith(colleague, writes);
 
-    upgradeMember(0);
+    upgradeMember(new FieldWriter().writeVarint(ACCEPT_COUNT_TAG, 1), false);
     network.runSessions(member, colleague);
 
     assertThat(new TestInbox(member).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
     assertThat(new TestInbox(colleague).listKinds()).containsExactly(InboxEntry.Kind.MESSAGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, QUARANTINED",
+    READ_TAG + ", MESSAGE",
+    ANSWERED_TAG + ", MESSAGE",
+    FORWARDED_TAG + ", MESSAGE"
+  })
+  void revokedHandsetsNoteStaysValidOnlyIfSomeoneHandledIt(int markTag, InboxEntry.Kind expected) {
+    authority.revokeDevice(worker, member);
+
+    upgradeMember(new FieldWriter().writeNonZero(markTag, Math.min(markTag, 1)), false);
+    network.runSessions(member, colleague, member);
+
+    assertThat(new TestInbox(member).listKinds()).containsExactly(expected);
+    assertThat(new TestInbox(colleague).listKinds()).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retirementThatWasTakenForARevocationQuarantinesNothing(boolean quarantined) {
+    authority.getAuthority().retire(worker.getDeviceId());
+    authority.pushRoster(member);
+    Roster roster = authority.getAuthority().getRoster();
+    // The version of an omitted revocation, an index, a generation and a key's first bytes.
+    ByteWriter record = new ByteWriter().writeVarint(0).writeVarint(0).writeVarint(0);
+    record.writeRaw(Arrays.copyOf(roster.getKeys(roster.findMember(0)).signingKey(), 2));
+    CounterRecord.WITHDRAWN_HANDSETS.writeTo(member.getCounter(), record.toByteArray());
+    member.getCounter().writeRevocationVersion(roster.getVersion());
+
+    upgradeMember(new FieldWriter(), quarantined);
+
+    assertThat(new TestInbox(member).listKinds()).last().isEqualTo(InboxEntry.Kind.MESSAGE);
+    assertThat(member.read(Services::membership).getStanding(0, 1)).isEqualTo(Standing.RETIRED);
   }
 
   @Test
@@ -69,7 +117,7 @@ class InboxConverterTest {
         .markEntries(new InboxMarks.Update(null, null, null, null, null, true), 1);
     network.runSessions(member, colleague, member);
 
-    upgradeMember(0);
+    upgradeMember(new FieldWriter(), false);
     assertThat(getEntry().marks().possiblyForwarded()).isFalse();
     network.runSessions(member, colleague);
 
@@ -85,7 +133,7 @@ class InboxConverterTest {
         .scan(table, (key, row) -> member.getStore().loseRow(table, key));
     member.boot();
 
-    upgradeMember(1);
+    upgradeMember(new FieldWriter().writeVarint(READ_TAG, 1), false);
     assertThat(getEntry().marks().read()).isTrue();
     network.runSessions(member, colleague, member);
 
@@ -97,8 +145,8 @@ class InboxConverterTest {
     return TestApp.readInbox(member).get(0);
   }
 
-  /** Restarts the member on the format 2 row of her entry, which is not quarantined. */
-  private void upgradeMember(long readVersion) {
+  /** Restarts the member on the format 2 row of her entry. */
+  private void upgradeMember(FieldWriter marks, boolean quarantined) {
     InboxEntry entry = getEntry();
     byte[] key = MessageTables.encodeKey(1);
     MemoryStore store = member.getStore().takeSnapshot();
@@ -115,7 +163,8 @@ class InboxConverterTest {
             .writeLong(8, present.getLong(8))
             .writeVarint(10, present.getVarint(10))
             .writeBytes(11, present.getBytes(11))
-            .writeFields(16, new FieldWriter().writeNonZero(1, readVersion));
+            .writeBoolean(12, quarantined)
+            .writeFields(16, marks);
     List<WriteBatch.Write> writes = new ArrayList<>();
     writes.add(new WriteBatch.Write(MessageTables.INBOX, key, row.toByteArray()));
     store.scan(

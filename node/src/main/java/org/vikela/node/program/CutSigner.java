@@ -19,6 +19,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.Scope;
 import org.vikela.core.identity.ScopeSet;
+import org.vikela.core.identity.Standing;
 import org.vikela.node.client.ApiException;
 import org.vikela.node.client.DeviceClient;
 import org.vikela.runtime.store.DataDirectory;
@@ -100,7 +101,7 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
         handsets.removeAll(outsiders);
       }
       if (!handsets.isEmpty()) {
-        signFirstCuts(cuts, handsets);
+        signFirstCuts(roster, handsets);
       }
       return !handsets.isEmpty();
     } catch (IOException | IllegalArgumentException e) {
@@ -170,10 +171,10 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
             });
   }
 
-  private void signFirstCuts(CatalogCuts cuts, List<Member> handsets) throws IOException {
+  private void signFirstCuts(Roster roster, List<Member> handsets) throws IOException {
     Map<Member, List<JsonNode>> keptByHandset = new LinkedHashMap<>();
     for (Member handset : handsets) {
-      keptByHandset.put(handset, selectFirstCut(cuts, handset));
+      keptByHandset.put(handset, selectFirstCut(roster, handset));
     }
     try (ProgramDirectory program = ProgramDirectory.open(programDirectory)) {
       program.changeRoster(
@@ -193,14 +194,14 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
           });
     }
     keptByHandset.forEach(
-        (handset, kept) -> reportFirstCut(handset, kept, isRevoked(cuts, handset)));
+        (handset, kept) -> reportFirstCut(handset, kept, isRevoked(roster, handset)));
   }
 
   /**
    * Keeps all that the device has, except what it may have got since the handset's revocation was
    * signed. That is only a proposal: the theft was earlier, and a later cut corrects it either way.
    */
-  private List<JsonNode> selectFirstCut(CatalogCuts cuts, Member handset) throws IOException {
+  private List<JsonNode> selectFirstCut(Roster roster, Member handset) throws IOException {
     JsonNode listing = fetchChanges(handset);
     if (listing.path("catalog_empty").asBoolean()) {
       throw new IllegalArgumentException("this device has no catalog yet");
@@ -208,12 +209,13 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
       throw new IllegalArgumentException("this device was restored, and its catalog may be old");
     }
     List<JsonNode> changes = selectChanges(listing, handset);
-    if (!isRevoked(cuts, handset)) {
+    if (!isRevoked(roster, handset)) {
       return changes;
     }
     long elapsedMillis =
         System.currentTimeMillis()
-            - cuts.getRevocationWallMillis(handset.index(), handset.generation());
+            - new CatalogCuts(roster)
+                .getRevocationWallMillis(handset.index(), handset.generation());
     // A date before the signing has been set back since, and so proves nothing.
     long requiredAgeMillis = elapsedMillis < 0 ? Long.MAX_VALUE : elapsedMillis;
     return changes.stream()
@@ -270,9 +272,8 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
         .formatted(programDirectory, deviceId, generation + 1);
   }
 
-  private static boolean isRevoked(CatalogCuts cuts, Member handset) {
-    return cuts.getCut(handset.index(), handset.generation()).state()
-        == CatalogCut.State.MISSING_AFTER_REVOCATION;
+  private static boolean isRevoked(Roster roster, Member handset) {
+    return roster.getStanding(handset.index(), handset.generation()) == Standing.REVOKED;
   }
 
   private static List<JsonNode> selectChanges(JsonNode listing, Member handset) {

@@ -19,6 +19,7 @@ import org.vikela.core.identity.Names;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.PublicKeys;
+import org.vikela.core.identity.Standing;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.store.KeyFile;
 
@@ -81,6 +82,9 @@ public final class RegisterSync {
   /** The working devices and open invitations with no row and no {@link Options#missingActions}. */
   private final Set<String> undecidedIds = new TreeSet<>();
 
+  /** The ids to revoke or retire that are neither a device's nor invited. */
+  private final Set<String> unknownIds = new TreeSet<>();
+
   /**
    * Plans the changes, and writes nothing. {@code program} must stay open until they are applied.
    */
@@ -127,6 +131,11 @@ public final class RegisterSync {
    */
   public List<String> listAmbiguities(boolean withdrawsDevices) throws IOException {
     List<String> messages = new ArrayList<>();
+    if (!unknownIds.isEmpty()) {
+      messages.add(
+          "no device is enrolled or invited as %s; correct or omit that in --revoke-missing and --retire-missing"
+              .formatted(String.join(",", unknownIds)));
+    }
     if (!undecidedIds.isEmpty() && (withdrawsDevices || !newIds.isEmpty())) {
       messages.add(RegisterAmbiguities.describeMissingIds(undecidedIds, newIds));
     }
@@ -180,26 +189,48 @@ public final class RegisterSync {
       String id = member.enrolment().deviceId();
       if (member.isActiveDevice()
           && !listedIds.contains(id)
-          && (trial.mayChange(member) || getMissingAction(id) != Action.KEEP)) {
-        Action action = getMissingAction(id);
+          && trial.mayChange(member)
+          && getMissingAction(id) == Action.KEEP) {
         undecidedIds.add(id);
-        changes.add(new Change(action, id, MISSING));
-        if (action == Action.REVOKE) {
-          addRosterStep(authority -> authority.revoke(id));
-        } else if (action == Action.RETIRE) {
-          addRosterStep(authority -> authority.retire(id));
-        }
+        changes.add(new Change(Action.KEEP, id, MISSING));
       }
     }
+    options.missingActions().forEach(this::planWithdrawal);
     for (Invitation invitation :
         invitations.listInvitations(
             trial, Set.of(Invitation.State.OPEN, Invitation.State.EXPIRED))) {
       String id = invitation.enrolment().deviceId();
       if (!listedIds.contains(id)) {
+        unknownIds.remove(id);
         planMissingInvitation(id, invitation);
       }
     }
     undecidedIds.removeAll(options.missingActions().keySet());
+  }
+
+  /** Signs what {@code program revoke} or {@code retire} would, also for a withdrawn device. */
+  private void planWithdrawal(String id, Action action) {
+    if (action == Action.KEEP) {
+      return;
+    }
+    Member member = trial.findMember(id);
+    if (member == null || member.isFacility()) {
+      unknownIds.add(id);
+      return;
+    }
+    int entryCount = trial.getRosterView().getLog().getEntryCount();
+    Consumer<ProgramAuthority> step =
+        action == Action.REVOKE
+            ? authority -> authority.revoke(id)
+            : authority -> authority.retire(id);
+    step.accept(trial);
+    if (trial.getRosterView().getLog().getEntryCount() > entryCount) {
+      rosterSteps.add(step);
+      changes.add(new Change(action, id, MISSING));
+    } else {
+      Standing standing = trial.getRosterView().getStanding(member.index(), member.generation());
+      changes.add(new Change(Action.KEEP, id, "already " + Json.formatEnum(standing)));
+    }
   }
 
   private void planMissingInvitation(String id, Invitation invitation) {

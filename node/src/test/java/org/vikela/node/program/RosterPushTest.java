@@ -74,13 +74,28 @@ class RosterPushTest {
     exchange.exchangeEntries();
 
     assertThat(events.get(0)).contains("Signed a cut", "of editor's");
+    assertThat(events.get(1)).contains("If a thief made any");
     // The captured node of 0.5.0 also has a second laptop's revocation.
-    assertThat(events).hasSize(release.equals("0.5.0") ? 2 : 1);
+    assertThat(events)
+        .filteredOn(event -> !event.startsWith("  publish"))
+        .hasSize(release.equals("0.5.0") ? 3 : 2);
     assertThat(clinic.client().getJson("/v1/catalog/changes?publisher=editor").path("changes"))
         .isNotEmpty()
         .noneMatch(change -> change.path("suspended").asBoolean());
     assertThat(clinic.client().getJson("/v1/files").findValuesAsText("name"))
         .containsExactlyInAnyOrderElementsOf(expectedNames);
+  }
+
+  @Test
+  void upgradeKeepsTheArrivalTimesFromWhichACutIsProposed() throws IOException {
+    new CapturedRelease("0.5.0").extractProgram(program.getDirectory());
+
+    JsonNode listing =
+        program.startNode("imani").client().getJson("/v1/catalog/changes?publisher=clinic");
+
+    assertThat(listing.path("changes"))
+        .isNotEmpty()
+        .allMatch(change -> change.path("min_age_ms").isNumber());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.vikela.node.testing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,10 +18,16 @@ import java.util.Set;
 /**
  * A programme that a released build wrote, and what its API then answered. {@code
  * faultcheck/releases/capture.py} is its history.
+ *
+ * @param version the release's number, or the commit of a build that has none
  */
 public record CapturedRelease(String version) {
   public static final String INBOX_PATH = "/v1/inbox?limit=200";
   public static final String OUTBOX_PATH = "/v1/messages?limit=200";
+
+  /** The revoked worker's note that a person accepted. */
+  private static final String ACCEPTED_BODY =
+      Base64.getEncoder().encodeToString("accepted".getBytes(UTF_8));
 
   /** Fields that depend on the time since the capture, or on the host's settings. */
   private static final Set<String> VARIABLE_FIELDS =
@@ -74,10 +82,36 @@ public record CapturedRelease(String version) {
             indexTitles(node.client().getJson(path)),
             differences);
       } else if (path.equals("/v1/status") || !isRevoked(node)) {
+        if (path.equals(INBOX_PATH) && version.startsWith("0.")) {
+          removeVerdictsByDate(answer.getValue().get("entries"));
+        }
         addDifferences(path, answer.getValue(), node.client().getJson(path), differences);
       }
     }
     assertThat(differences).as("%s of release %s", device, version).isEmpty();
+  }
+
+  /** Returns the notes of the revoked worker that only their dates kept valid. */
+  public static List<JsonNode> listNotesValidByDate(JsonNode entries) {
+    return entries
+        .valueStream()
+        .filter(entry -> entry.path("sender").asText().equals("baraka"))
+        .filter(entry -> entry.path("kind").asText().equals("message"))
+        .filter(entry -> !entry.path("body_base64").asText().equals(ACCEPTED_BODY))
+        .filter(entry -> entry.has("retracts") || !entry.path("forwarded").asBoolean())
+        .toList();
+  }
+
+  /** An upgrade quarantines those notes, and disputes the retractions among them. */
+  private static void removeVerdictsByDate(JsonNode entries) {
+    List<JsonNode> notes = listNotesValidByDate(entries);
+    for (JsonNode entry : entries) {
+      if (notes.stream()
+          .anyMatch(note -> note.get("message_id").equals(entry.get("retracted_by")))) {
+        ((ObjectNode) entry).set("disputed_by", ((ObjectNode) entry).remove("retracted_by"));
+      }
+    }
+    notes.forEach(note -> ((ObjectNode) note).put("kind", "quarantined").putNull("body_base64"));
   }
 
   /** A handset that knows of its revocation locks its notes. */

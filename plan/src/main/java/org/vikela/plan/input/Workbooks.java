@@ -23,6 +23,7 @@ import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
 import org.dhatim.fastexcel.reader.Row;
 import org.dhatim.fastexcel.reader.Sheet;
+import org.dhatim.fastexcel.reader.SheetVisibility;
 import org.jspecify.annotations.Nullable;
 import org.vikela.scenario.ScenarioException;
 
@@ -33,7 +34,7 @@ public final class Workbooks {
 
   private Workbooks() {}
 
-  /** Returns the text of each sheet by name. Line n of a text is row n of its sheet. */
+  /** Returns the text of each visible sheet by name. Line n of a text is row n of its sheet. */
   public static Map<String, String> convertSheets(Path file) {
     return convertSheets(file, NumberFormats::formatValue);
   }
@@ -43,7 +44,7 @@ public final class Workbooks {
     Map<String, String> texts = new LinkedHashMap<>();
     try (ReadableWorkbook workbook =
         new ReadableWorkbook(file.toFile(), new ReadingOptions(hasStyles(file), false))) {
-      for (Sheet sheet : workbook.getSheets().toList()) {
+      for (Sheet sheet : workbook.getSheets().filter(Workbooks::isVisible).toList()) {
         texts.put(
             sheet.getName(),
             convertRows(
@@ -63,6 +64,10 @@ public final class Workbooks {
   /** As {@link #convertSheets(Path)}, for a workbook whose numbers are identifiers. */
   public static Map<String, String> convertIdentifierSheets(Path file) {
     return convertSheets(file, NumberFormats::formatIdentifier);
+  }
+
+  private static boolean isVisible(Sheet sheet) {
+    return sheet.getVisibility() == SheetVisibility.VISIBLE;
   }
 
   private static String convertRows(

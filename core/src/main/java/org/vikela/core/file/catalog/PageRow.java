@@ -13,7 +13,7 @@ import org.vikela.core.wire.FieldWriter;
  * A stored page, followed by tagged fields.
  *
  * @param arrivalMicrosBySequence the age clock at the arrival of each part, by its first sequence.
- *     It only helps a person to choose a cut, and lacks what earlier releases stored.
+ *     It only helps a person to choose a cut, and lacks what releases before 0.5.0 stored.
  */
 record PageRow(LogPage page, NavigableMap<Integer, Long> arrivalMicrosBySequence) {
   /** Absent from a page with no expiry, and from a migrated row, which precedes every outage. */

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -69,13 +70,14 @@ public final class ReceivedAttachments {
 
   /** Stores an authenticated {@code fragment} of {@code stream}. */
   public FragmentOutcome storeFragment(StreamId stream, Fragment fragment) {
-    Member handset = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    long incarnation = stream.senderIncarnation();
     return storeFragment(
         AttachmentSet.encodeKey(stream.sender(), fragment.messageId()),
         stream.destination(),
         false,
         fragment,
-        handset == null || handset.revoked());
+        membership.findHandset(stream.sender(), incarnation) == null
+            || membership.getStanding(stream.sender(), incarnation) == Standing.REVOKED);
   }
 
   private FragmentOutcome storeFragment(

@@ -1,6 +1,7 @@
 package org.vikela.core.message.inbox;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
@@ -53,7 +54,9 @@ public final class Release050Fields {
   /** A verdict that a note preceded its revocation came from a clock, and states no fact. */
   static Facts readFacts(FieldReader fields, boolean isNote) {
     Facts facts = readMarks(getMarks(fields));
-    boolean handled = facts.getVersion(Fact.READ) + facts.getVersion(Fact.FORWARDED) > 0;
+    boolean handled =
+        Stream.of(Fact.READ, Fact.ANSWERED, Fact.FORWARDED)
+            .anyMatch(mark -> facts.getVersion(mark) > 0);
     return facts
         .withMark(Fact.RECEIVED, isNote && !fields.getBoolean(QUARANTINED_BY_RESTORE_TAG))
         .withMark(Fact.HANDLED, isNote && handled && !fields.getBoolean(QUARANTINED_TAG));

@@ -21,6 +21,11 @@ import org.vikela.core.wire.ByteWriter;
 final class StandingWatcher {
   private static final byte[] ALL_ENROLLED = {};
 
+  // The stored codes of a handset that is not enrolled.
+  private static final int REPLACED = 0;
+  private static final int SUSPECT = 1;
+  private static final int RETIRED = 2;
+
   private final Transaction transaction;
   private final Membership membership;
   private final NoteResolver resolver;
@@ -69,7 +74,9 @@ final class StandingWatcher {
       Standing standing = membership.getStanding(sender, incarnation);
       boolean suspect = resolver.isSuspect(new StreamId(sender, incarnation, 0, 0));
       if (suspect || standing == Standing.REPLACED || standing == Standing.RETIRED) {
-        standings.writeVarint(generation).writeBoolean(suspect);
+        standings
+            .writeVarint(generation)
+            .writeVarint(suspect ? SUSPECT : standing == Standing.RETIRED ? RETIRED : REPLACED);
       }
     }
     long nameDigest = new NameStamps(membership.getRoster()).computeDigest(sender);

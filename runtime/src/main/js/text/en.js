@@ -57,7 +57,7 @@ export const CATALOG = {
     'error.code.onward_incomplete': 'This referral was sent onward, and a photo has yet to arrive and follow it. Delete it after that.',
     'error.code.referral_changed': 'This referral was retracted or corrected, so it cannot be sent onward.',
     'error.code.answered_note_missing': 'The note that you are answering was deleted. Write a new note.',
-    'error.code.title_replaced': 'Nothing was withdrawn: a newer version has replaced this one. Open that version and check it.',
+    'error.code.title_replaced': 'Nothing was changed: a newer version has replaced this one. Open that version and check it.',
     'error.code.author_invalid': 'The author’s name cannot be used. Type it again.',
     'error.code.status_conflict': 'A colleague has just set another outcome. Check it, and try again.',
 

@@ -57,7 +57,7 @@ export const CATALOG = {
     'error.code.onward_incomplete': 'Cette référence a été transmise, et une photo doit encore arriver et la suivre. Supprimez-la ensuite.',
     'error.code.referral_changed': 'Cette référence a été retirée ou corrigée, et ne peut donc pas être transmise.',
     'error.code.answered_note_missing': 'Le message auquel vous répondez a été supprimé. Écrivez un nouveau message.',
-    'error.code.title_replaced': 'Rien n’a été retiré : une version plus récente a remplacé celle-ci. Ouvrez-la et vérifiez-la.',
+    'error.code.title_replaced': 'Rien n’a été modifié : une version plus récente a remplacé celle-ci. Ouvrez-la et vérifiez-la.',
     'error.code.author_invalid': 'Le nom de l’auteur n’est pas valide. Saisissez-le de nouveau.',
     'error.code.status_conflict': 'Un collègue vient d’indiquer un autre résultat. Vérifiez-le, puis réessayez.',
 

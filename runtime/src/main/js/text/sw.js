@@ -57,7 +57,7 @@ export const CATALOG = {
     'error.code.onward_incomplete': 'Rufaa hii imetumwa mbele, na picha bado haijafika ili kuifuata. Ifute baada ya hapo.',
     'error.code.referral_changed': 'Rufaa hii imebatilishwa au kusahihishwa, kwa hiyo haiwezi kutumwa mbele.',
     'error.code.answered_note_missing': 'Ujumbe unaoujibu umefutwa. Andika ujumbe mpya.',
-    'error.code.title_replaced': 'Hakuna kilichoondolewa: toleo jipya zaidi limechukua nafasi ya hili. Lifungue na ulikague.',
+    'error.code.title_replaced': 'Hakuna kilichobadilishwa: toleo jipya zaidi limechukua nafasi ya hili. Lifungue na ulikague.',
     'error.code.author_invalid': 'Jina la mwandishi haliwezi kutumika. Liandike upya.',
     'error.code.status_conflict': 'Mwenzako ameweka matokeo mengine sasa hivi. Yaangalie, kisha ujaribu tena.',
 

@@ -572,7 +572,7 @@ paths:
       parameters:
         - {name: name, in: query, required: true, schema: {type: string, maxLength: 255}}
         - {name: ttl_s, in: query, description: "Default: no expiry", schema: {type: number}}
-        - {name: replaces, in: query, description: "The sha256 of any publisher's version to end, besides this device's under the same name", schema: {type: string}}
+        - {name: replaces, in: query, description: "The sha256 of any publisher's version to end, besides this device's under the same name. Answers 409 `title_replaced` if it already has a live successor under another name", schema: {type: string}}
         - {name: course, in: query, description: "Default: the previous version's", schema: {type: string, maxLength: 100}}
         - {name: language, in: query, description: "Default: the previous version's", schema: {type: string, maxLength: 100}}
         - {name: assigned_to, in: query, description: "everyone, or a JSON array of villages. Default: the previous version's", schema: {type: string}}

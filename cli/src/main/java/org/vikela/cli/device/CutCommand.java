@@ -104,7 +104,8 @@ final class CutCommand extends ClientCommand {
   }
 
   private void signCut(CutSigner signer, Member handset) throws IOException {
-    List<JsonNode> changes = signer.listChanges(handset);
+    CatalogCut.State state = discards ? CatalogCut.State.FINAL : CatalogCut.State.SIGNED;
+    List<JsonNode> changes = signer.listChangesForCut(handset, state);
     int endNumber = keptCount == null ? changes.size() : keptCount;
     requireRange("--keep", endNumber, 0, changes.size());
     exceptedNumbers.forEach(number -> requireRange("--except", number, 1, changes.size()));
@@ -114,8 +115,7 @@ final class CutCommand extends ClientCommand {
       (number <= endNumber && !exceptedNumbers.contains(number) ? kept : suspended)
           .add(changes.get(number - 1));
     }
-    signer.signCut(
-        handset, kept, suspended, discards ? CatalogCut.State.FINAL : CatalogCut.State.SIGNED);
+    signer.signCut(handset, kept, suspended, state);
   }
 
   private static void requireRange(String option, int value, int minimum, int maximum) {

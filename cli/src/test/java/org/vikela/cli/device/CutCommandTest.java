@@ -82,6 +82,17 @@ class CutCommandTest {
   }
 
   @Test
+  void deviceWithoutACatalogSignsNoCutOnRequest() throws Exception {
+    program.startNode("amina");
+    runProgram(0, "retire", "office");
+    String data = program.getDataDirectory("amina").path().toString();
+
+    assertThat(runProgram(2, "cut", "office", "-d", data, "--keep-all", "--discard"))
+        .contains("no cut was signed: this device has no catalog");
+    assertThat(runOnClinic(0, "push")).contains("keeps 1 of office's");
+  }
+
+  @Test
   void deviceOfAnotherDistrictSuppliesNoCut() {
     runProgram(0, "edit", "office", "--district", "Siaya");
     runProgram(0, "edit", "clinic", "--district", "Busia");
@@ -90,6 +101,8 @@ class CutCommandTest {
     assertThat(runOnClinic(0, "push"))
         .contains("no cut of library changes was signed for office: this device lacks the catalog");
     assertThat(runOnClinic(0, "cut", "office")).contains("use a hub or a device with no district");
+    assertThat(runOnClinic(2, "cut", "office", "--keep-all", "--discard"))
+        .contains("no cut was signed");
 
     assertThat(runProgram(0, "edit", "clinic", "--no-district")).contains("'Busia' to none");
     assertThat(runOnClinic(0, "push")).contains("keeps 1 of office's");

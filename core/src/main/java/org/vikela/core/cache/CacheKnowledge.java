@@ -6,7 +6,7 @@ import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** The learned tables of one device. They are arrays by slot, 60 bytes a title in all. */
+/** The learned tables of one device. They are arrays by slot, 68 bytes a title in all. */
 public final class CacheKnowledge {
   private static final int GROWTH_SLOTS = 64;
 

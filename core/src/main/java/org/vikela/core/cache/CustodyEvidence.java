@@ -2,9 +2,13 @@ package org.vikela.core.cache;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import org.vikela.core.identity.Member;
+import org.vikela.core.kernel.Micros;
 
 /**
  * A few other custodians of each title, by roster index, and when each was last known to be one. A
@@ -25,6 +29,12 @@ public final class CustodyEvidence {
 
   private final MinuteClock clock;
   private final IntPredicate isRevoked;
+  private final Map<Integer, Long> incarnationsByMember = new HashMap<>();
+
+  /** When each member last contradicted the evidence. Relayed evidence from before is void. */
+  private final Map<Integer, Integer> contradictionMinutes = new HashMap<>();
+
+  private long[] newestMicros = new long[0];
   private int[] memberIndexes = new int[0];
   private int[] minutes = new int[0];
 
@@ -35,10 +45,13 @@ public final class CustodyEvidence {
 
   /** Records {@code custodian}. A full table keeps fresh entries, and of those the lowest ranks. */
   public void recordCustodian(int slot, Custodian custodian, IntToDoubleFunction rankByMember) {
-    if (isRevoked.test(custodian.memberIndex())) {
+    int minute = clock.toMinute(custodian.ageHours());
+    if (isRevoked.test(custodian.memberIndex())
+        || minute < contradictionMinutes.getOrDefault(custodian.memberIndex(), MinuteClock.NEVER)) {
       return;
     }
-    int minute = clock.toMinute(custodian.ageHours());
+    newestMicros[slot] =
+        Math.max(newestMicros[slot], clock.getAgeMicros() - custodian.ageHours() * Micros.HOUR);
     int first = slot * MAX_CUSTODIANS;
     for (int entry = first; entry < first + MAX_CUSTODIANS; entry++) {
       if (memberIndexes[entry] == custodian.memberIndex() && minutes[entry] != MinuteClock.NEVER) {
@@ -73,13 +86,38 @@ public final class CustodyEvidence {
     return custodians;
   }
 
-  /** Deletes the evidence of a handset that may have been revoked or replaced. */
-  void removeCustodian(int memberIndex) {
+  /** Returns when, on the age clock, another custodian last had the title. */
+  public long getNewestMicros(int slot) {
+    return newestMicros[slot];
+  }
+
+  /**
+   * Records the {@code incarnation} that a peer states. One that this device has not seen, other
+   * than a handset's first, follows a wipe or restore, which may have ended any of its copies.
+   */
+  public void recordIncarnation(Member peer, long incarnation) {
+    if (incarnation != peer.getFirstIncarnation()
+        && !Long.valueOf(incarnation).equals(incarnationsByMember.put(peer.index(), incarnation))) {
+      removeCustodian(peer.index());
+    }
+  }
+
+  /** Deletes the evidence of a peer for each slot that {@code isAbsent} at that peer. */
+  public void removeAbsentCopies(int memberIndex, IntPredicate isAbsent) {
     for (int entry = 0; entry < minutes.length; entry++) {
-      if (memberIndexes[entry] == memberIndex) {
+      if (memberIndexes[entry] == memberIndex
+          && minutes[entry] != MinuteClock.NEVER
+          && isAbsent.test(entry / MAX_CUSTODIANS)) {
         minutes[entry] = MinuteClock.NEVER;
+        contradictionMinutes.put(memberIndex, clock.getMinute());
       }
     }
+  }
+
+  /** Deletes the evidence of a handset that may have been wiped, revoked or replaced. */
+  void removeCustodian(int memberIndex) {
+    removeAbsentCopies(memberIndex, slot -> true);
+    contradictionMinutes.put(memberIndex, clock.getMinute());
   }
 
   void clearCustodians(int slot) {
@@ -87,6 +125,9 @@ public final class CustodyEvidence {
   }
 
   void growTo(int capacity) {
+    int previousCapacity = newestMicros.length;
+    newestMicros = Arrays.copyOf(newestMicros, capacity);
+    Arrays.fill(newestMicros, previousCapacity, capacity, Long.MIN_VALUE);
     memberIndexes = Arrays.copyOf(memberIndexes, capacity * MAX_CUSTODIANS);
     minutes = MinuteClock.growTimes(minutes, capacity * MAX_CUSTODIANS);
   }

@@ -27,6 +27,10 @@ final class MinuteClock {
     this.clock = clock;
   }
 
+  long getAgeMicros() {
+    return clock.getAgeMicros();
+  }
+
   int getMinute() {
     return (int) (clock.getAgeMicros() / Micros.MINUTE);
   }

@@ -14,6 +14,7 @@ import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.file.catalog.ChangeListing;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.local.CacheSpace;
@@ -46,6 +47,7 @@ public final class FileLibrary {
   private final LocalFiles files;
   private final LibraryView view;
   private final FileProtocol protocol;
+  private final Neighborhood neighborhood;
   private final Alerts alerts;
   private final SeenTitles seenTitles;
   private final ChangeListing changes;
@@ -65,6 +67,7 @@ public final class FileLibrary {
             .getTransaction()
             .callDeferred(() -> new LocalFiles(kernel, membership, forms, caching));
     view = files.getView();
+    neighborhood = sessions.getNeighborhood();
     protocol =
         new FileProtocol(
             files,
@@ -262,6 +265,11 @@ public final class FileLibrary {
     return changes.listSuspendedChanges();
   }
 
+  /** Returns a name under which a suspended entry lists {@code contentKey} for another title. */
+  public @Nullable String findSuspendedName(String contentKey, FileId excludedId) {
+    return files.getCatalog().getLogs().getSuspensions().findName(contentKey, excludedId);
+  }
+
   public boolean isCatalogEmpty() {
     return files.getCatalog().getLogs().getHeads().isEmpty();
   }
@@ -334,7 +342,7 @@ public final class FileLibrary {
    * Returns the keys of the copies that have another known custodian, the safest to evict first.
    */
   public List<Long> listReplicatedKeys() {
-    return files.getCustody().listReplicatedKeys();
+    return files.getCustody().listReplicatedKeys(index -> neighborhood.findNeighbor(index) != null);
   }
 
   private FileInfo announceIfMissing(FileId id) {

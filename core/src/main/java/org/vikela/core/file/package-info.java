@@ -35,11 +35,12 @@
  *   <li>A delivered file stays for at least a day. If two requested downloads do not both fit, the
  *       one that lacks less takes the other's space.
  *   <li>Copies in custody give way to a note only once the flash has stayed full for 5 s. Those
- *       with other known custodians go first, and then the largest.
+ *       with a custodian in range go first, then those with any known, and then the largest,
+ *       suspended or not.
  *   <li>A node that relays a title from an uplink takes custody only while it has space to spare.
  *       Evidence of other custodians lasts 7 days.
  *   <li>A removed title is not cached again, and its space is left to requests for a day. A device
- *       cannot remove its own titles, its assigned titles or its ODK forms.
+ *       cannot remove its own titles, its current assigned titles or its ODK forms.
  * </ul>
  *
  * <h2>Title files</h2>

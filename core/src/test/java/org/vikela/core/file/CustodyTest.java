@@ -21,6 +21,7 @@ import org.vikela.core.cache.Placement;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.FileEvent;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.file.model.StoredFile;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.MemoryStore;
@@ -276,6 +277,33 @@ class CustodyTest {
     authority.revokeDevice(publisher);
     authority.signCut(publisher, neighbor);
     authority.pushRoster(neighbor);
+
+    requestFullSizeVideo();
+
+    assertContent(neighbor, form);
+  }
+
+  @Test
+  void republishedTitleDoesNotRelyOnTheCustodiansOfItsExpiredCopies() {
+    TestFile form = fixture.createFile(CHUNK_BYTES);
+    fixture.publishFile(publisher, form, new PublishOptions("form", Micros.DAY, CHUNK_BYTES, null));
+    network.runSessions(publisher, homeCustodian, publisher);
+    network.runFor(2 * Micros.DAY);
+
+    fixture.publishFile(publisher, form, "form");
+    network.runSessions(publisher, neighbor);
+
+    assertThat(getInfo(neighbor, form).custody()).isTrue();
+  }
+
+  @Test
+  void evidenceOfAWipedCustodianPermitsNoEviction() {
+    TestFile form = cacheOnNeighbor();
+    homeCustodian.restoreDisk(new MemoryStore());
+    homeCustodian.boot();
+    fixture.exchangeCatalogs(homeCustodian, neighbor);
+    // The publisher still names the wiped custodian.
+    network.runSessions(publisher, neighbor);
 
     requestFullSizeVideo();
 

@@ -33,6 +33,7 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestHandovers;
 import org.vikela.core.testing.TestNetwork;
@@ -178,6 +179,52 @@ class FlashDamageTest {
     worker.getStore().fillUntilChunkDeleted();
 
     TestApp.sendNote(worker, village.getDevice(1), "referral", Priority.URGENT);
+
+    assertContent(worker, rare);
+    assertThat(getState(worker, common)).isEqualTo(FileState.AVAILABLE);
+  }
+
+  @Test
+  void urgentNoteEvictsATitleWithACustodianBeforeASuspendedOne() {
+    FileFixture village = new FileFixture(3, DeviceSettings.DEFAULT);
+    TestDevice office = village.getDevice(0);
+    TestDevice clinic = village.getDevice(1);
+    TestDevice worker = village.getDevice(2);
+    TestFile rare = village.publishFile(office, 4 * CHUNK_BYTES);
+    village.network.runSessions(office, worker);
+    TestAuthority authority = new TestAuthority(village.network);
+    authority.revokeDevice(office, worker);
+    TestFile common = village.publishFile(clinic, 3 * CHUNK_BYTES);
+    village.network.runSessions(clinic, worker, clinic);
+    worker.getStore().fillUntilChunkDeleted();
+
+    TestApp.sendNote(worker, clinic, "referral", Priority.URGENT);
+
+    assertThat(getState(worker, common)).isEqualTo(FileState.AVAILABLE);
+    authority.signCut(office, office);
+    authority.pushRoster(worker);
+    assertContent(worker, rare);
+  }
+
+  @Test
+  void urgentNoteEvictsTheTitleWhoseCustodianIsInRange() {
+    FileFixture village = new FileFixture(3, DeviceSettings.DEFAULT);
+    TestDevice office = village.getDevice(0);
+    TestDevice clinic = village.getDevice(1);
+    TestDevice worker = village.getDevice(2);
+    TestFile common = village.publishFile(clinic, 3 * CHUNK_BYTES);
+    clinic.getStore().setLowOnSpace(true);
+    village.network.runSessions(clinic, worker);
+    TestFile rare = village.publishFile(office, 4 * CHUNK_BYTES);
+    office.getStore().setLowOnSpace(true);
+    village.network.runSessions(office, worker);
+    village.network.runFor(Micros.HOUR);
+    village.network.getRadio().setMaxLinks(0);
+    village.network.getRadio().startContact(clinic, worker);
+    village.network.runFor(5 * Micros.MINUTE);
+    worker.getStore().fillUntilChunkDeleted();
+
+    TestApp.sendNote(worker, clinic, "referral", Priority.URGENT);
 
     assertContent(worker, rare);
     assertThat(getState(worker, common)).isEqualTo(FileState.AVAILABLE);

@@ -24,6 +24,7 @@ import org.vikela.core.file.model.CatalogChange;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
@@ -97,7 +98,7 @@ class RevokedPublisherTest {
   }
 
   @Test
-  void spareCopyOfASuspendedTitleMakesRoom() {
+  void suspendedCopyWithoutCustodyMakesRoomOnlyAfterAFinalCut() {
     TestFile forged = fixture.publishFile(stolen, 6_000);
     FileFixture.requestFile(carrier, forged);
     FileFixture.requestFile(worker, forged);
@@ -107,7 +108,30 @@ class RevokedPublisherTest {
     revokeWithCut();
     authority.pushRoster(holder);
 
+    FileFixture.assertRefused(
+        holder,
+        files -> files.beginPublish(new PublishOptions("a", PublishOptions.NO_EXPIRY, 6_000, null)),
+        Reason.NO_SPACE,
+        "may not be evicted");
+
+    authority.signCut(stolen, publisher, CatalogCut.State.FINAL, change -> true);
+    authority.pushRoster(holder);
+
     assertContent(holder, fixture.publishFile(holder, 6_000));
+  }
+
+  @Test
+  void expiredSuspendedCopyMakesRoom() {
+    TestFile forged = fixture.createFile(6_000);
+    fixture.publishFile(stolen, forged, new PublishOptions("a", Micros.DAY, 6_000, null));
+    network.runSessions(stolen, carrier);
+    assertContent(carrier, forged);
+    revokeWithCut();
+    authority.pushRoster(carrier);
+
+    network.runFor(2 * Micros.DAY);
+
+    assertContent(carrier, fixture.publishFile(carrier, 6_000));
   }
 
   @Test

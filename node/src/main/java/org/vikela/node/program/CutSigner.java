@@ -47,6 +47,36 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
     return selectChanges(fetchChanges(handset), handset);
   }
 
+  /**
+   * As {@link #listChanges}, but refuses a device whose catalog cannot be the source of a cut with
+   * {@code state}. A cut suspends, and a final one deletes, whatever the result lacks.
+   */
+  public List<JsonNode> listChangesForCut(Member handset, CatalogCut.State state)
+      throws IOException {
+    Roster roster = readRoster();
+    try {
+      Member device = requireEnrolledDevice(roster);
+      if (state == CatalogCut.State.FINAL && !hasAllLogs(roster, device, handset)) {
+        throw new IllegalArgumentException(MISSING_DISTRICTS);
+      }
+      return listConfirmedChanges(handset);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("no cut was signed: " + e.getMessage(), e);
+    }
+  }
+
+  private List<JsonNode> listConfirmedChanges(Member handset) throws IOException {
+    JsonNode listing = fetchChanges(handset);
+    if (listing.path("catalog_empty").asBoolean()) {
+      throw new IllegalArgumentException(
+          "this device has no catalog yet; let it meet a peer, or use another");
+    } else if (!listing.path("catalog_confirmed").asBoolean()) {
+      throw new IllegalArgumentException(
+          "this device was restored, and its catalog may be old; let it meet a peer, or use another");
+    }
+    return selectChanges(listing, handset);
+  }
+
   /** Logs a warning if the device does not replicate every log that {@code handset} can have. */
   public void warnOfMissingDistricts(Member handset) throws IOException {
     Roster roster = readRoster();
@@ -202,13 +232,7 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
    * signed. That is only a proposal: the theft was earlier, and a later cut corrects it either way.
    */
   private List<JsonNode> selectFirstCut(Roster roster, Member handset) throws IOException {
-    JsonNode listing = fetchChanges(handset);
-    if (listing.path("catalog_empty").asBoolean()) {
-      throw new IllegalArgumentException("this device has no catalog yet");
-    } else if (!listing.path("catalog_confirmed").asBoolean()) {
-      throw new IllegalArgumentException("this device was restored, and its catalog may be old");
-    }
-    List<JsonNode> changes = selectChanges(listing, handset);
+    List<JsonNode> changes = listConfirmedChanges(handset);
     if (!isRevoked(roster, handset)) {
       return changes;
     }

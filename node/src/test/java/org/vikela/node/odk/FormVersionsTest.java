@@ -104,6 +104,20 @@ class FormVersionsTest extends FormListFixture {
   }
 
   @Test
+  void versionOfASuspendedFormStaysInUse() throws Exception {
+    TestNode office = program.startPublisher("office");
+    TestNode clinic = program.startNode("clinic", office);
+    clinic.waitForState(office.publishFile("a.xml", createForm("Referral", 2, "")), "complete");
+    program.changeRoster(authority -> authority.revoke("office"), clinic);
+    await().until(() -> !listForms(clinic).contains("Referral"));
+
+    Reply reply = clinic.callApi("POST", "/v1/files?name=a.xml", createForm("Changed", 2, ""));
+
+    assertThat(reply.getStatus()).isEqualTo(400);
+    assertThat(reply.getJson().toString()).contains("give it a new version");
+  }
+
+  @Test
   void externalSelectNeedsItsChoices() throws Exception {
     Reply reply =
         program

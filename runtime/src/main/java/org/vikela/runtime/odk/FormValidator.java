@@ -146,12 +146,12 @@ public final class FormValidator {
     String contentKey = OdkHeader.computeContentKey(parsed.get().formId(), version);
     FileId id = FileId.fromBytes(Hashes.computeSha256(document));
     FormVersions versions = new FormVersions(new ArchivedForms(device), files);
-    Optional<NamedFile> other = versions.findOtherContent(contentKey, id);
+    Optional<String> other = versions.findOtherName(contentKey, id);
     if (other.isPresent()) {
       throw createRefusal(
           name,
           "other content was published as '"
-              + other.get().listing().name()
+              + other.get()
               + "' with its id and version '"
               + version
               + "'; give it a new version");

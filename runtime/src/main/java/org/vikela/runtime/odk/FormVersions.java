@@ -31,12 +31,23 @@ record FormVersions(ArchivedForms archive, List<NamedFile> files) {
   }
 
   /**
-   * Returns a listing, live or not, that has {@code contentKey} and other content than {@code id}.
+   * Returns a name, live, ended or suspended, that has {@code contentKey} and other content than
+   * {@code id}. Workers may have filled in a form before its entry was suspended.
    */
-  Optional<NamedFile> findOtherContent(String contentKey, FileId id) {
-    return files.stream()
-        .filter(file -> !file.info().id().equals(id) && hasContentKey(file, contentKey))
-        .findFirst();
+  Optional<String> findOtherName(String contentKey, FileId id) {
+    String name =
+        files.stream()
+            .filter(file -> !file.info().id().equals(id) && hasContentKey(file, contentKey))
+            .map(file -> file.listing().name())
+            .findFirst()
+            .orElse(null);
+    return name != null
+        ? Optional.of(name)
+        : archive
+            .device()
+            .query(
+                services ->
+                    Optional.ofNullable(services.files().findSuspendedName(contentKey, id)));
   }
 
   /** Returns the archived forms that are replaced or expired. */
@@ -53,7 +64,7 @@ record FormVersions(ArchivedForms archive, List<NamedFile> files) {
 
   /** Returns whether another file has had, or may have had, the id and version of {@code form}. */
   boolean isAmbiguous(NamedFile form) {
-    return findContentKey(form).flatMap(key -> findOtherContent(key, form.info().id())).isPresent()
+    return findContentKey(form).flatMap(key -> findOtherName(key, form.info().id())).isPresent()
         || listUnknownVersions(form).findAny().isPresent()
         || listPredecessors(form)
             .anyMatch(

@@ -2,6 +2,8 @@ package org.vikela.core.file.catalog;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,7 @@ public final class AlertIndex {
 
   private final Map<Long, Entry> alerts = new LinkedHashMap<>();
   private final Map<Long, Entry> withdrawals = new LinkedHashMap<>();
+  private final Map<Long, Set<LogId.Handset>> withdrawingHandsets = new HashMap<>();
 
   /** For each log, its length at the last statement about each alert. */
   private final Map<LogId, Map<Long, Integer>> lengthsByLog = new TreeMap<>();
@@ -73,8 +76,17 @@ public final class AlertIndex {
     return withdrawals.get(id);
   }
 
+  boolean isWithdrawnBy(long id, LogId.Handset handset) {
+    return withdrawingHandsets.getOrDefault(id, Set.of()).contains(handset);
+  }
+
   /** Adds the statement at {@code sequence} of {@code log}. */
   void addEntry(Entry entry, LogId log, int sequence) {
+    if (entry.statement().ttlMicros() == 0) {
+      withdrawingHandsets
+          .computeIfAbsent(entry.statement().id(), id -> new HashSet<>())
+          .add(log.getHandset());
+    }
     lengthsByLog
         .computeIfAbsent(log, absent -> new TreeMap<>())
         .merge(entry.statement().id(), sequence + 1, Math::max);

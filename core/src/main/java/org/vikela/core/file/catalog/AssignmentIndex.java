@@ -77,6 +77,10 @@ public final class AssignmentIndex {
         .reduce(VillageSet.EMPTY, VillageSet::computeUnion);
   }
 
+  boolean hasAssignments(FileId id) {
+    return !listEntries(id).isEmpty();
+  }
+
   /** Returns the titles that have ever replaced {@code id}, directly or not. */
   public Set<FileId> collectLaterVersions(FileId id) {
     Set<FileId> ids = collectVersions(id, (predecessor, successor) -> true);

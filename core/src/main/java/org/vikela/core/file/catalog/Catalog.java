@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Scope;
 import org.vikela.core.identity.ScopeSet;
@@ -28,6 +29,7 @@ public final class Catalog {
   private final Kernel kernel;
   private final int ownIndex;
   private final PublisherLogs logs;
+  private final Suspensions suspensions;
   private final RetractionCounts retractionCounts;
   private final WithdrawnTitles withdrawnTitles;
   private final Confirmation confirmation;
@@ -51,12 +53,12 @@ public final class Catalog {
   public Catalog(Kernel kernel, Membership membership) {
     this.kernel = kernel;
     retractionCounts = new RetractionCounts(kernel);
-    Suspensions suspensions = new Suspensions(kernel.getClock(), membership);
+    suspensions = new Suspensions(kernel.getClock(), membership);
     withdrawnTitles = new WithdrawnTitles(kernel, suspensions, this::findWithdrawal);
     expiryTimer = kernel.getTimers().createTimer(this::expireTitles);
     logs =
         new PublisherLogs(
-            kernel, membership, suspensions, this::applyEntries, retractionCounts::addSuspended);
+            kernel, membership, suspensions, this::applyEntries, this::onEntrySuspended);
     kernel.addAgeListener(this::onDowntimeProved);
     ownIndex = membership.getSelf().index();
     signer = new CatalogSigner(this, ownIndex, nameRevisions, requirements);
@@ -124,6 +126,10 @@ public final class Catalog {
 
   public Confirmation getConfirmation() {
     return confirmation;
+  }
+
+  LogId.Handset getOwnHandset() {
+    return new LogId.Handset(ownIndex, Member.getGenerationOf(kernel.getIncarnation()));
   }
 
   /** Returns whether this device started {@code log} after it was last fenced. */
@@ -197,13 +203,28 @@ public final class Catalog {
    * nor its latest version was withdrawn, and no successors that satisfy {@code isWhole} exist.
    */
   public boolean isOutdated(Listing listing, Predicate<Title> isWhole) {
-    if (listing.state() != FileState.REPLACED || getTitle(listing).isWithdrawnAfter(listing)) {
+    if (listing.state() != FileState.REPLACED
+        || getTitle(listing).isWithdrawnAfter(listing)
+        || isPublicationSuspended(listing)) {
       return false;
     }
     Listing latest = versions.findLatest(listing);
     return latest == null
         || latest.state() == FileState.EXPIRED
         || !listSuccessors(listing).stream().allMatch(isWhole);
+  }
+
+  /** A replacement repeats the listing that it ends, but does not vouch for its content. */
+  private boolean isPublicationSuspended(Listing replaced) {
+    return !suspensions.getCut(replaced.log().getHandset()).keepsAllEntries()
+        && getTitle(replaced).findPublication(replaced) == null;
+  }
+
+  /** Returns whether some device may have seen {@code title} end, even if it is live here. */
+  public boolean mayHaveEnded(Title title) {
+    return title.hasRetractions()
+        || title.hadLifetime()
+        || suspensions.countRetractions(title.getId()) > 0;
   }
 
   /** Returns whether a later entry must tell if, or in favour of what, {@code title} has ended. */
@@ -282,6 +303,16 @@ public final class Catalog {
       entries.removeIf(
           entry -> logs.getSuspensions().isSuspended(entry.log(), entry.getSequence()));
       applyEntries(entries);
+    }
+  }
+
+  private void onEntrySuspended(HashedEntry suspended) {
+    retractionCounts.addSuspended(suspended);
+    if (suspended.entry().statement() instanceof TitleStatement statement) {
+      Title title = findTitle(statement.descriptor().id());
+      if (title != null) {
+        listener.accept(title);
+      }
     }
   }
 

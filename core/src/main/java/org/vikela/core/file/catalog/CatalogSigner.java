@@ -1,6 +1,7 @@
 package org.vikela.core.file.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,63 @@ public final class CatalogSigner {
   /** Replaces any publisher's {@code listing} with this device's listing of another title. */
   public void replaceListing(Listing listing, FileId successorId, String successorName) {
     retractListing(listing, successorId, listing.hasName(successorName) ? "" : successorName, "");
+  }
+
+  /** Returns whether this handset's own statements keep {@code listing} withdrawn. */
+  public boolean hasWithdrawn(Listing listing) {
+    Title title = catalog.getTitle(listing);
+    return listing.isWithdrawn()
+        && listOwnEnds(title.getEffectiveListing(listing)).anyMatch(Listing::isWithdrawn);
+  }
+
+  /** Returns whether {@code listing} would be live again if another handset's entries were cut. */
+  public boolean isEndedOnlyByOthers(Listing listing) {
+    return listing.isRetracted()
+        && !listing.signer().isVersion1()
+        && listOwnEnds(listing).count() == 0
+        && !hasWithdrawn(listing);
+  }
+
+  /**
+   * Replaces a listing that another handset has {@code ended}. The statement is ordered just before
+   * that handset's, so it ends no concurrent reinstatement, and shows only once a cut suspends
+   * that.
+   */
+  public void replaceEndedListing(Listing ended, FileId successorId, String successorName) {
+    retractEndedListing(
+        ended, successorId, ended.hasName(successorName) ? "" : successorName, "", List.of());
+  }
+
+  /** Withdraws one name that another handset has {@code ended}, and none of the title's others. */
+  public void withdrawEndedName(Listing ended, String reason) {
+    Title title = catalog.getTitle(ended);
+    List<Long> remainingKeys =
+        title.getListings().stream()
+            .filter(other -> !other.hasName(ended.name()) && isEndedOnlyByOthers(other))
+            .filter(other -> other.getScope().coversScope(ended.getScope()))
+            .map(title::findPublication)
+            .filter(Objects::nonNull)
+            .map(Listing::getStatementKey)
+            .collect(Collectors.toList());
+    if (remainingKeys.isEmpty()) {
+      withdrawListing(ended, reason);
+    } else {
+      retractEndedListing(ended, null, "", reason, remainingKeys);
+    }
+  }
+
+  /** Signs an assignment even if an equal one is in force, since a cut may suspend that one. */
+  public void stateAssignment(Scope scope, FileId id, VillageSet villages) {
+    if (assignments.hasAssignments(id) || !villages.equals(VillageSet.EMPTY)) {
+      logs.appendStatement(scope, assignments.createAssignment(id, villages));
+    }
+  }
+
+  /** Withdraws alert {@code id}, unless this handset has done so. */
+  public void withdrawAlert(Scope scope, long id, String reason) {
+    if (!catalog.getAlerts().isWithdrawnBy(id, catalog.getOwnHandset())) {
+      logs.appendStatement(scope, new AlertStatement(id, reason, VillageSet.EMPTY, 0, 0, 0));
+    }
   }
 
   /** Signs an assignment, unless an equal one is in force in {@code scope}. */
@@ -156,6 +214,46 @@ public final class CatalogSigner {
                 : 0,
             own || replacedBy == null ? 0 : previous.optionalNameCount(),
             !own && listing.isLive() ? listEarlierVersionKeys(listing) : List.of()));
+  }
+
+  private Stream<Listing> listOwnEnds(Listing listing) {
+    return catalog.getTitle(listing).listEnds(listing).stream()
+        .filter(end -> end.signer().getHandset().equals(catalog.getOwnHandset()));
+  }
+
+  private void retractEndedListing(
+      Listing ended,
+      @Nullable FileId replacedBy,
+      String successorName,
+      String reason,
+      List<Long> remainingKeys) {
+    TitleStatement end = ended.statement();
+    Listing publication = catalog.getTitle(ended).findPublication(ended);
+    Listing source = publication != null ? publication : ended;
+    // A withdrawal of the whole title also ends the listings that it does not name.
+    boolean named = end.ttlMicros() == 0 || end.replacedBy() != null;
+    logs.appendStatement(
+        ended.getScope(),
+        new TitleStatement(
+            end.descriptor(),
+            source.labels(),
+            named ? Math.max(1, end.revision() - 1) : end.revision() + END_REVISION_INCREMENT,
+            replacedBy == null ? 0 : catalog.getRemainingMicros(source),
+            replacedBy,
+            List.of(),
+            reason,
+            ended.log(),
+            Math.max(
+                0,
+                source.statement().withdrawalCount()
+                    - (source.statement().withdrawsTitle() ? 1 : 0)),
+            ended.retractionCount() + (named ? 0 : 1),
+            successorName,
+            remainingKeys,
+            source.statement().knownWithdrawalKeys(),
+            0,
+            0,
+            List.of()));
   }
 
   private static List<Long> listCatalogKeys(Stream<Listing> listings) {

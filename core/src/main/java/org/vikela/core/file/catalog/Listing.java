@@ -66,6 +66,15 @@ public record Listing(
     return new ByteReader(Hashes.computeSha256(FileNames.toKey(name).getBytes(UTF_8))).readLong();
   }
 
+  public FileId getId() {
+    return statement.descriptor().id();
+  }
+
+  /** Returns the name under which the signer lists {@link #replacedBy}. */
+  public String getSuccessorName() {
+    return statement.successorName().isEmpty() ? name() : statement.successorName();
+  }
+
   public Labels labels() {
     return statement.labels();
   }

@@ -1,11 +1,13 @@
 package org.vikela.core.file.catalog;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Membership;
@@ -27,6 +29,8 @@ public final class Suspensions {
   /** For each file that a suspended entry lists: the age clock's value until which it is kept. */
   private final Map<FileId, Long> retainedUntilMicros = new TreeMap<>();
 
+  private final Map<FileId, List<Listing>> listingsById = new TreeMap<>();
+
   private long digest;
 
   Suspensions(DeviceClock clock, Membership membership) {
@@ -46,6 +50,26 @@ public final class Suspensions {
 
   public boolean hasSuspendedEntries(LogId log) {
     return suffixes.containsKey(log);
+  }
+
+  /** Returns a name under which a suspended entry lists {@code contentKey} for another title. */
+  public @Nullable String findName(String contentKey, FileId excludedId) {
+    return listingsById.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(excludedId))
+        .flatMap(entry -> entry.getValue().stream())
+        .filter(listing -> listing.labels().contentKey().equals(contentKey))
+        .map(Listing::name)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the suspended statements about title {@code id}. */
+  List<Listing> listListings(FileId id) {
+    return listingsById.getOrDefault(id, List.of());
+  }
+
+  long countRetractions(FileId id) {
+    return listListings(id).stream().filter(Listing::isRetracted).count();
   }
 
   boolean isSuspended(LogId log, int sequence) {
@@ -77,12 +101,16 @@ public final class Suspensions {
       suffixes.put(added.log(), createSuffix(added, cut));
       digest += Long.reverse(added.getHash());
     }
-    if (added.entry().statement() instanceof TitleStatement statement
-        && statement.ttlMicros() != 0) {
-      retainedUntilMicros.merge(
-          statement.descriptor().id(),
-          cut.state() == CatalogCut.State.FINAL ? Long.MIN_VALUE : added.entry().expiryMicros(),
-          Math::max);
+    if (added.entry().statement() instanceof TitleStatement statement) {
+      FileId id = statement.descriptor().id();
+      long expiryMicros = added.entry().expiryMicros();
+      listingsById
+          .computeIfAbsent(id, key -> new ArrayList<>())
+          .add(Listing.fromStatement(added.log(), statement, expiryMicros));
+      if (statement.ttlMicros() != 0) {
+        retainedUntilMicros.merge(
+            id, cut.state() == CatalogCut.State.FINAL ? Long.MIN_VALUE : expiryMicros, Math::max);
+      }
     }
     return true;
   }

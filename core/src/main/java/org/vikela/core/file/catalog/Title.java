@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileState;
+import org.vikela.core.file.model.PublishOptions;
 import org.vikela.core.identity.Scope;
 import org.vikela.core.platform.FileScale;
 
@@ -40,7 +41,11 @@ public final class Title {
   /** The latest version 1 entry of each log and name, in order, including the covered ones. */
   private final List<Listing> version1Listings = new ArrayList<>();
 
+  /** The latest live statement of each publisher's name, including those that have ended since. */
+  private final List<Listing> publications = new ArrayList<>();
+
   private List<Scope> scopes = List.of();
+  private boolean hadLifetime;
   private boolean live;
   private boolean listingMissing;
 
@@ -101,6 +106,29 @@ public final class Title {
   /** Returns whether any listing has ever been withdrawn or replaced. */
   public boolean hasRetractions() {
     return !retractions.isEmpty();
+  }
+
+  /** Returns whether any listing has ever had a lifetime. */
+  boolean hadLifetime() {
+    return hadLifetime;
+  }
+
+  /**
+   * Returns the statement that listed the name of {@code listing}, if it has arrived and applies.
+   */
+  @Nullable Listing findPublication(Listing listing) {
+    return publications.stream().filter(listing::coversListing).max(Listing.ORDER).orElse(null);
+  }
+
+  /** Returns the statements that have ended the latest publication of {@code listing}. */
+  public List<Listing> listEnds(Listing listing) {
+    Listing publication = findPublication(listing);
+    List<Listing> ends = new ArrayList<>(retractions);
+    ends.removeIf(
+        end ->
+            !end.coversListing(listing)
+                || (publication != null && Listing.ORDER.compare(end, publication) < 0));
+    return ends;
   }
 
   /** Returns at least one listing: the live ones first, then the replaced ones. */
@@ -176,6 +204,12 @@ public final class Title {
       if (added.isRetracted()) {
         retractions.add(added);
       }
+    }
+    hadLifetime |= added.statement().ttlMicros() != PublishOptions.NO_EXPIRY;
+    if (!added.isRetracted()
+        && publications.stream().noneMatch(known -> supersedes(known, added))) {
+      publications.removeIf(known -> added.coversListing(known) && known.hasName(added.name()));
+      publications.add(added);
     }
     if (added.signer().isVersion1()) {
       version1Listings.removeIf(

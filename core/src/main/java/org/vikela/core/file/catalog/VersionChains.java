@@ -109,10 +109,9 @@ public final class VersionChains {
 
   private @Nullable Listing findNamedSuccessor(Listing listing) {
     Title next = listing.replacedBy() == null ? null : titleFinder.apply(listing.replacedBy());
-    String name = listing.statement().successorName();
+
     return next == null
         ? null
-        : next.findListing(
-            listing.signer().publisherIndex(), name.isEmpty() ? listing.name() : name);
+        : next.findListing(listing.signer().publisherIndex(), listing.getSuccessorName());
   }
 }

@@ -86,9 +86,21 @@ final class WithdrawnTitles {
   boolean isWithdrawalForgotten(Title title) {
     Entry entry = entriesByKey.get((int) title.getKey());
     return entry != null
-        && entry.retractionCount() > title.getRetractionCount()
+        && entry.retractionCount() > countRetractions(title, entry)
         && (entry.replaced() ? title.isLive() : withdrawalFinder.apply(title) == null)
         && isInForce(entry);
+  }
+
+  /**
+   * The entry of a replaced title may name the withdrawal of a later version. While that is in the
+   * catalog, the title's own retractions that a cut has suspended since are not forgotten.
+   */
+  private long countRetractions(Title title, Entry entry) {
+    long suspendedCount = suspensions.countRetractions(title.getId());
+    return title.getRetractionCount()
+        + (suspendedCount > 0 && fingerprintsByStatement.containsValue(entry.fingerprint())
+            ? suspendedCount
+            : 0);
   }
 
   /** This handset's publisher overrides a retraction that may have been lost with the store. */

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,8 @@ public final class CacheSpace {
 
   /** Returns whether the rest of {@code download} fits beside {@code promisedBytes} in flight. */
   public boolean canFit(Download download, long promisedBytes) {
-    return canFit(download, promisedBytes, planner.isRequested(download.title()));
+    long borrowedBytes = getFreeBytes(getUpdateLimit(download.title())) - getFreeBytes();
+    return canFit(download, promisedBytes - borrowedBytes, /* evictsReplaced= */ false);
   }
 
   /** With {@code evictsReplaced}, counts the space of the version that the title replaces. */
@@ -79,10 +81,14 @@ public final class CacheSpace {
 
   /** Evicts until {@code requiredBytes} of {@code download} fit, and returns whether they do. */
   public boolean allocateBytes(Download download, long requiredBytes) {
-    return allocateBytes(download, requiredBytes, planner.isRequested(download.title()));
+    return allocateBytes(download, requiredBytes, /* evictsReplaced= */ false)
+        || requiredBytes <= getFreeBytes(getUpdateLimit(download.title()));
   }
 
-  /** With {@code evictsReplaced}, may evict the version that the title replaces. */
+  /**
+   * With {@code evictsReplaced}, may evict the version that the title replaces. That requires the
+   * whole content to be at hand and verified, which a contact never guarantees.
+   */
   public boolean allocateBytes(Download download, long requiredBytes, boolean evictsReplaced) {
     if (evictSuspended(requiredBytes)) {
       return true;
@@ -117,10 +123,7 @@ public final class CacheSpace {
       evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());
     }
     long shortfallBytes = ESSENTIAL_FLASH_BYTES - copies.getFreeFlashBytes();
-    if (essential
-        && shortfallBytes > 0
-        && copies.getUsedBytes() == usedBytes
-        && !suspendedCopies.evictLargest(true, 0, shortfallBytes)) {
+    if (essential && shortfallBytes > 0 && copies.getUsedBytes() == usedBytes) {
       evictFromCustody(inCustody, replicatedKeys, shortfallBytes);
     }
     return copies.getUsedBytes() < usedBytes;
@@ -171,10 +174,26 @@ public final class CacheSpace {
   /** Evicts if notes have used half of their reserve, or the cache is over its size. */
   void evictExcess() {
     if (!releaseFlash(false, List.of()) && copies.getUsedBytes() > settings.cacheBytes()) {
-      for (Copy copy : listNecessary(toCopies(rankVictims()), -getFreeBytes())) {
+      List<Copy> victims = toCopies(rankVictims());
+      victims.removeIf(copy -> endedCopies.hasSuccessor(copy, planner::isRequested));
+      for (Copy copy : listNecessary(victims, -getFreeBytes())) {
         evictCopy(copy, FileEvent.LossReason.EVICTED, -getFreeBytes());
       }
     }
+  }
+
+  /**
+   * Returns the cache's size for a download of {@code title}. A requested update may exceed {@code
+   * cache_bytes} by the versions that its completion deletes, so that it need not evict them first.
+   */
+  private long getUpdateLimit(Title title) {
+    long limitBytes = settings.cacheBytes();
+    if (planner.isRequested(title)) {
+      for (Copy copy : copies.getAll()) {
+        limitBytes += endedCopies.isReplacedBy(copy, title) ? copy.getHeldBytes() : 0;
+      }
+    }
+    return limitBytes;
   }
 
   private void evictFromCustody(
@@ -189,9 +208,11 @@ public final class CacheSpace {
     }
     if (copies.getUsedBytes() == usedBytes) {
       // Any of these may be a last copy, so only the one that frees the most is given up.
-      inCustody.stream()
-          .max(Comparator.comparingLong(Copy::getHeldBytes))
-          .ifPresent(copy -> evictCopy(copy, FileEvent.LossReason.FLASH_FULL, shortfallBytes));
+      Optional<Copy> largest = inCustody.stream().max(Comparator.comparingLong(Copy::getHeldBytes));
+      if (!suspendedCopies.evictLargestAbove(
+          largest.map(Copy::getHeldBytes).orElse(0L), shortfallBytes)) {
+        largest.ifPresent(copy -> evictCopy(copy, FileEvent.LossReason.FLASH_FULL, shortfallBytes));
+      }
     }
   }
 
@@ -199,8 +220,7 @@ public final class CacheSpace {
   private boolean evictSuspended(long requiredBytes) {
     while (requiredBytes > getFreeBytes()) {
       long freeBytes = Math.max(0, getFreeBytes());
-      if (!suspendedCopies.evictLargest(
-          false, freeBytes, freeBytes + requiredBytes - getFreeBytes())) {
+      if (!suspendedCopies.evictSpare(freeBytes, freeBytes + requiredBytes - getFreeBytes())) {
         return false;
       }
     }
@@ -220,11 +240,15 @@ public final class CacheSpace {
 
   /** Returns the nominal bytes that fit in both the cache and the flash; negative if over. */
   private long getFreeBytes() {
+    return getFreeBytes(settings.cacheBytes());
+  }
+
+  private long getFreeBytes(long limitBytes) {
     long flashBytes = copies.getFreeFlashBytes() - reserveBytes;
     long storedBytes =
-        Math.min(Math.abs(flashBytes), settings.fileScale().toStoredBytes(settings.cacheBytes()));
+        Math.min(Math.abs(flashBytes), settings.fileScale().toStoredBytes(limitBytes));
     return Math.min(
-        settings.cacheBytes() - copies.getUsedBytes(),
+        limitBytes - copies.getUsedBytes(),
         Long.signum(flashBytes) * settings.fileScale().toNominalBytes(storedBytes));
   }
 

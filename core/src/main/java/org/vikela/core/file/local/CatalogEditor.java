@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.AlertIndex;
 import org.vikela.core.file.catalog.AlertStatement;
 import org.vikela.core.file.catalog.Catalog;
+import org.vikela.core.file.catalog.CatalogSigner;
 import org.vikela.core.file.catalog.FileDescriptor;
 import org.vikela.core.file.catalog.Labels;
 import org.vikela.core.file.catalog.Listing;
@@ -40,6 +41,7 @@ public final class CatalogEditor {
   private final Catalog catalog;
   private final Audiences audiences;
   private final TitleScopes scopes;
+  private final EndedVersions endedVersions;
 
   CatalogEditor(Membership membership, Entropy entropy, Catalog catalog, Audiences audiences) {
     this.membership = membership;
@@ -47,6 +49,7 @@ public final class CatalogEditor {
     this.catalog = catalog;
     this.audiences = audiences;
     scopes = new TitleScopes(catalog);
+    endedVersions = new EndedVersions(catalog, this::isOwnListing);
   }
 
   /** Ends the known listings of {@code id} under {@code name}, or under any name if null. */
@@ -62,9 +65,17 @@ public final class CatalogEditor {
     }
     Map<FileId, VillageSet> laterVillages = getLaterVillages(id, Scope.NATION);
     laterVillages.keySet().removeIf(laterId -> !isLive(laterId));
+    CatalogSigner signer = catalog.getSigner();
     for (Listing listing : listings) {
       if (!listing.isWithdrawn() || (name == null && title.isListingMissing())) {
-        catalog.getSigner().withdrawListing(listing, reason);
+        signer.withdrawListing(listing, reason);
+      } else if (!signer.hasWithdrawn(listing)) {
+        // A cut may suspend the other handset's withdrawal.
+        if (name == null) {
+          signer.withdrawListing(listing, reason);
+        } else {
+          signer.withdrawEndedName(listing, reason);
+        }
       }
     }
     // An assignment that release 0.4.0 signed does not pass through a withdrawn version.
@@ -95,7 +106,7 @@ public final class CatalogEditor {
     VillageSet villages = audiences.toVillageSet(audience);
     List<Scope> titleScopes = scopes.listAssignmentScopes(getTitle(id));
     audiences.requireReachable(villages, titleScopes);
-    titleScopes.forEach(scope -> catalog.getSigner().assignTitle(scope, id, villages));
+    titleScopes.forEach(scope -> catalog.getSigner().stateAssignment(scope, id, villages));
   }
 
   /** Changes this device's live listing; a null {@code course} or {@code language} stays. */
@@ -191,7 +202,7 @@ public final class CatalogEditor {
         .orElse(0);
   }
 
-  /** Does nothing if the alert is already withdrawn. */
+  /** Does nothing if this handset has already withdrawn the alert. */
   public void withdrawAlert(long id, String reason) {
     requirePublishingRight();
     Arguments.validateText("reason", reason, Alert.MAX_TEXT_LENGTH);
@@ -199,12 +210,7 @@ public final class CatalogEditor {
     if (alert == null) {
       throw Arguments.createAlertNotFound(id);
     }
-    if (catalog.getAlerts().findWithdrawal(id) == null) {
-      catalog
-          .getSigner()
-          .publishAlert(
-              alert.scope(), new AlertStatement(id, reason, VillageSet.EMPTY, 0, 0, 0), 0);
-    }
+    catalog.getSigner().withdrawAlert(alert.scope(), id, reason);
   }
 
   /** Refuses {@code options} before any content is uploaded. */
@@ -239,8 +245,11 @@ public final class CatalogEditor {
     return title;
   }
 
-  /** Returns the scope of a publication, and refuses an audience outside it. */
+  /**
+   * Returns the scope of a publication. Refuses an audience outside it, and a stale predecessor.
+   */
   Scope selectScope(FileId id, PublishOptions options) {
+    endedVersions.requireCurrentPredecessor(id, options);
     Scope scope =
         scopes.selectListingScope(
             id,
@@ -291,16 +300,26 @@ public final class CatalogEditor {
     return title != null && title.isLive();
   }
 
-  /** Ends the predecessors, and signs those {@code planned} audiences that are not inherited. */
+  /**
+   * Ends the predecessors, and signs the {@code planned} audiences that are stated or not
+   * inherited.
+   */
   void replacePredecessors(
       Scope scope, FileId successorId, PublishOptions options, Map<FileId, VillageSet> planned) {
-    for (Predecessor predecessor : listPredecessors(successorId, options)) {
-      catalog.getSigner().replaceListing(predecessor.listing(), successorId, options.name());
-    }
+    List<Listing> live =
+        listPredecessors(successorId, options).stream()
+            .map(Predecessor::listing)
+            .collect(Collectors.toList());
+    List<Listing> ended = endedVersions.listEndedByOthers(scope, successorId, options, live);
+    CatalogSigner signer = catalog.getSigner();
+    live.forEach(listing -> signer.replaceListing(listing, successorId, options.name()));
+    ended.forEach(listing -> signer.replaceEndedListing(listing, successorId, options.name()));
     planned.forEach(
         (id, villages) -> {
-          if (isLive(id)) {
-            catalog.getSigner().assignTitle(scope, id, villages);
+          if (id.equals(successorId) && options.assignedTo() != null) {
+            signer.stateAssignment(scope, id, villages);
+          } else if (isLive(id)) {
+            signer.assignTitle(scope, id, villages);
           }
         });
   }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.vikela.core.cache.CustodyEvidence;
@@ -14,8 +15,6 @@ import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
-import org.vikela.core.kernel.DeviceClock;
-import org.vikela.core.kernel.Micros;
 
 /**
  * Keeps two custodians of each title, so that one lost disk loses none.
@@ -27,7 +26,6 @@ import org.vikela.core.kernel.Micros;
 public final class Custody {
   private static final int CUSTODIAN_COUNT = 2;
 
-  private final DeviceClock clock;
   private final Catalog catalog;
   private final Copies copies;
   private final CustodyEvidence evidence;
@@ -39,7 +37,6 @@ public final class Custody {
   private final BooleanSupplier isHub;
 
   Custody(
-      DeviceClock clock,
       Catalog catalog,
       Copies copies,
       CustodyEvidence evidence,
@@ -47,7 +44,7 @@ public final class Custody {
       int ownIndex,
       boolean enabled,
       BooleanSupplier isHub) {
-    this.clock = clock;
+
     this.catalog = catalog;
     this.copies = copies;
     this.evidence = evidence;
@@ -70,14 +67,17 @@ public final class Custody {
 
   /**
    * Returns the keys of the copies that have another known custodian, from the least likely to be
-   * the last: those with two come first, and then those with the newest evidence.
+   * the last: those with a custodian whose roster index {@code isInRange} accepts, then those with
+   * two, and then those with the newest evidence.
    */
-  public List<Long> listReplicatedKeys() {
+  public List<Long> listReplicatedKeys(IntPredicate isInRange) {
+    Predicate<Custodian> inRange = custodian -> isInRange.test(custodian.memberIndex());
     return copies.getAll().stream()
         .filter(copy -> countCustodians(copy) > 0)
         .sorted(
-            Comparator.comparing((Copy copy) -> countCustodians(copy) >= CUSTODIAN_COUNT)
-                .thenComparingLong(Copy::getOtherCopyMicros)
+            Comparator.comparing((Copy copy) -> countCustodians(copy, inRange) > 0)
+                .thenComparing(copy -> countCustodians(copy) >= CUSTODIAN_COUNT)
+                .thenComparingLong(copy -> evidence.getNewestMicros(copy.getTitle().getSlot()))
                 .reversed())
         .map(copy -> copy.getTitle().getKey())
         .collect(Collectors.toList());
@@ -131,7 +131,7 @@ public final class Custody {
       evidence.recordCustodian(slot, custodian, memberIndex -> getRank(title, memberIndex));
       Copy copy = copies.findCopy(slot);
       if (copy != null) {
-        copy.recordOtherCopy(clock.getAgeMicros() - custodian.ageHours() * Micros.HOUR);
+
         copies.markReplicated(copy);
       }
     }

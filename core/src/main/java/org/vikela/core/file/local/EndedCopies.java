@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.model.FileEvent;
@@ -58,7 +59,13 @@ final class EndedCopies {
 
   /** Returns whether {@code copy} is served in place of {@code title}. */
   boolean isReplacedBy(Copy copy, Title title) {
-    return !copy.getTitle().isLive() && catalog.listSuccessors(copy.getTitle()).contains(title);
+    return hasSuccessor(copy, title::equals);
+  }
+
+  /** Returns whether {@code copy} is served in place of a title that {@code filter} accepts. */
+  boolean hasSuccessor(Copy copy, Predicate<Title> filter) {
+    return !copy.getTitle().isLive()
+        && catalog.listSuccessors(copy.getTitle()).stream().anyMatch(filter);
   }
 
   /**

@@ -54,6 +54,7 @@ public final class LocalFiles implements ContentWriter.Listener {
   private final VillageCache villageCache;
   private final Removals removals;
   private final EndedCopies endedCopies;
+  private final SuspendedCopies suspendedCopies;
   private final DownloadPlanner planner;
   private final CacheSpace space;
   private final Publisher publisher;
@@ -95,14 +96,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     PinQuota quota = new PinQuota(copies, knowledge, cacheBytes);
     custody =
         new Custody(
-            kernel.getClock(),
-            catalog,
-            copies,
-            knowledge.getEvidence(),
-            quota,
-            ownIndex,
-            policy.usesCustody(),
-            isHub);
+            catalog, copies, knowledge.getEvidence(), quota, ownIndex, policy.usesCustody(), isHub);
     villageCache =
         new VillageCache(
             copies,
@@ -120,8 +114,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     planner =
         new DownloadPlanner(
             catalog, copies, requests, assignedTitles, removals, endedCopies, policy, cacheBytes);
-    SuspendedCopies suspendedCopies =
-        new SuspendedCopies(catalog.getLogs().getSuspensions(), copies);
+    suspendedCopies = new SuspendedCopies(catalog.getLogs().getSuspensions(), copies);
     space =
         new CacheSpace(
             kernel,
@@ -356,6 +349,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     reader.clearCache();
 
     copies.getAll().forEach(custody::reviewCopy);
+    suspendedCopies.deleteDiscarded();
     space.evictExcess();
     maintenance.runDueTasks();
     foreignTitles.releaseTitles();
@@ -392,7 +386,7 @@ public final class LocalFiles implements ContentWriter.Listener {
     if (revivedTitles.contains(title) && publisher.findRevivedListing(title) != null) {
       return;
     }
-    if (title.hasRetractions()) {
+    if (catalog.mayHaveEnded(title)) {
       // Custodians may have deleted their copies, even if the title is live again.
       knowledge.clearHolders(title.getSlot());
     }

@@ -114,9 +114,10 @@ public final class Removals {
   }
 
   private boolean isRemovable(Copy copy) {
+    // An outdated version may occupy the space that its assigned successor needs.
     return !copy.isPublished()
         && !copy.hasFlag(Copy.Flag.KEPT)
-        && !assignedTitles.isAssignedToSelf(copy.getTitle());
+        && !(copy.getTitle().isLive() && assignedTitles.isAssignedToSelf(copy.getTitle()));
   }
 
   private void indexRemoval(FileId id, long removedMicros) {

@@ -132,13 +132,13 @@ public final class Copies {
   /**
    * Returns the nominal size of each unlisted copy among {@code ids}.
    *
-   * @param includesCustody whether to include those that may be a title's last
+   * @param wholeFilter selects the whole copies to include; partial ones always are
    */
-  public Map<FileId, Long> getUnlistedBytes(Set<FileId> ids, boolean includesCustody) {
+  public Map<FileId, Long> getUnlistedBytes(Set<FileId> ids, Predicate<FileId> wholeFilter) {
     Map<FileId, Long> bytesById = new TreeMap<>();
     unlistedRows.forEach(
         (id, row) -> {
-          if (ids.contains(id) && (includesCustody || !Copy.Flag.CUSTODY.isSetIn(row.flags()))) {
+          if (ids.contains(id) && (!Copy.Flag.WHOLE.isSetIn(row.flags()) || wholeFilter.test(id))) {
             bytesById.put(id, row.chunkBytes());
           }
         });

@@ -49,7 +49,7 @@ public final class Copy {
   private final BitSet chunks;
   private int flags;
   private long chunkBytes;
-  private long otherCopyMicros = Long.MIN_VALUE;
+
   private @Nullable ChunkPrefix prefix;
 
   Copy(Title title, long storageId, int flags, BitSet chunks) {
@@ -93,15 +93,6 @@ public final class Copy {
   /** Returns the nominal size of the stored chunks and pieces. */
   public long getHeldBytes() {
     return chunkBytes + (prefix == null ? 0 : prefix.getEnd());
-  }
-
-  /** Returns when, on the age clock, another custodian last had the title. It is not stored. */
-  public long getOtherCopyMicros() {
-    return otherCopyMicros;
-  }
-
-  public void recordOtherCopy(long ageMicros) {
-    otherCopyMicros = Math.max(otherCopyMicros, ageMicros);
   }
 
   boolean hasChunk(int chunkIndex) {

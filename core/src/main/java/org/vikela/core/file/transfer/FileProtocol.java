@@ -101,6 +101,7 @@ public final class FileProtocol implements Protocol {
   @Override
   public Conversation open(Session session) {
     Member peer = session.getPeer();
+    files.getKnowledge().getEvidence().recordIncarnation(peer, session.getPeerIncarnation());
     FileChannel channel =
         new FileChannel(
             session,

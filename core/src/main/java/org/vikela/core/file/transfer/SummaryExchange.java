@@ -94,6 +94,10 @@ final class SummaryExchange {
       summary.inVillage().xor(openingInVillage);
     }
     openingInVillage = null;
+    knowledge
+        .getEvidence()
+        .removeAbsentCopies(
+            peerIndex, slot -> index.containsSlot(slot) && !summary.held().get(slot));
     recordDemands(summary);
     FieldWriter evidence = new FieldWriter();
     if (sameVillage) {

@@ -22,7 +22,7 @@ record AnsweredMarks(
     Function<InboxEntry, @Nullable Member> replyFacilityFinder) {
   /** Call this after {@code reply}, which is no retraction, was saved. */
   void onReplySaved(OutboxEntry reply, long answeredId) {
-    if (isAnswer(inbox.findEntryById(answeredId), reply.destination())) {
+    if (isAnswer(inbox.findEntryOrTombstone(answeredId), reply.destination())) {
       inbox.getEditor().recordReply(answeredId, reply.messageId());
     }
   }
@@ -33,7 +33,7 @@ record AnsweredMarks(
     OutboxEntry reply = outbox.findEntry(messageId);
     if (answeredId != null
         && reply != null
-        && isAnswer(inbox.findEntryById(answeredId), reply.destination())) {
+        && isAnswer(inbox.findEntryOrTombstone(answeredId), reply.destination())) {
       inbox.getEditor().recordRecall(answeredId, messageId);
     }
   }
@@ -46,7 +46,7 @@ record AnsweredMarks(
     OutboxEntry sent = outbox.findEntry(noteId);
     return sent != null
         ? sent.destination().index() == destination.index()
-        : isAnswer(inbox.findEntryById(noteId), destination);
+        : isAnswer(inbox.findEntryOrTombstone(noteId), destination);
   }
 
   /** Returns false for a follow-up by the sender of {@code note}, and a reply to a third party. */

@@ -144,6 +144,7 @@ public final class Messages {
             kernel.getTransaction(), relay, conversations, membership.getSelf().index());
     inboxLog.addDeletionListener(
         entry -> conversations.packNote(Objects.requireNonNull(entry.messageId())));
+    new OrphanedReplies(kernel, inboxLog, sentNoteEraser).start(relay);
     deletionGuard = new DeletionGuard(kernel, inboxLog, relay.attachments());
     LongPredicate isNoteSpared =
         index ->

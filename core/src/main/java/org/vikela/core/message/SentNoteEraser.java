@@ -65,6 +65,19 @@ final class SentNoteEraser implements RetainedLog {
     relay.outbox().getFacilities().setErasedByRetention(entry.index(), false);
   }
 
+  /** Erases a note that retention could erase, and returns false if it must stay. */
+  boolean deleteIfFinished(long messageId) {
+    OutboxEntry entry = log.findEntry(messageId);
+    if (entry != null && !entry.deleted()) {
+      if (!isFinished(entry)) {
+        return false;
+      }
+      eraseNote(entry);
+      transaction.requireErasure();
+    }
+    return true;
+  }
+
   @Override
   public long getEntryCount() {
     return log.getEntryCount();

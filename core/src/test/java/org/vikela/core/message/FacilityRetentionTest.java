@@ -3,16 +3,20 @@ package org.vikela.core.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.Attachment;
+import org.vikela.core.message.api.AttachmentId;
 import org.vikela.core.message.api.InboxCounts;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestInbox;
 
 class FacilityRetentionTest extends FacilityFixture {
@@ -41,6 +45,37 @@ class FacilityRetentionTest extends FacilityFixture {
         .containsExactly("DELETED 1-1", "not forwarded");
     network.runSessions(nightNurse, newNurse, nightNurse);
     assertThat(readEntries(newNurse)).containsExactly("DELETED 1-1", "not forwarded");
+  }
+
+  @Test
+  void memberKeepsAPhotoUntilTheColleagueWhoReadItsNoteHasIt() {
+    authority.getAuthority().setSettings(new ProgramSettings(3_600));
+    authority.pushRoster(dayNurse);
+    Attachment photo = TestAttachments.createPhoto("wound.jpg", 20_000);
+    NoteRequest request =
+        NoteRequest.of(CLINIC, "referral".getBytes(UTF_8), Priority.ROUTINE)
+            .withAttachments(List.of(TestAttachments.createPhoto("first.jpg", 10).withSuccessor()));
+    long messageId = worker.call(services -> services.messages().send(request)).messageId();
+    network.runSessions(worker, dayNurse, nightNurse);
+    nightInbox.markEntries(TestInbox.READ, 1);
+    network.runSessions(nightNurse, dayNurse);
+    worker.call(
+        services -> {
+          services.messages().getAttachments().addAttachments(messageId, List.of(photo));
+          return services;
+        });
+    network.runSessions(worker, dayNurse);
+
+    network.runFor(Micros.DAY);
+    assertThat(readEntries(dayNurse)).containsExactly("referral");
+    network.runSessions(dayNurse, nightNurse);
+
+    assertThat(
+            TestAttachments.readContent(
+                nightNurse, new AttachmentId(worker.getIndex(), messageId, 1)))
+        .isEqualTo(photo.getContent());
+    network.runFor(Micros.DAY);
+    assertThat(readEntries(dayNurse)).containsExactly("DELETED 1-1");
   }
 
   @Test

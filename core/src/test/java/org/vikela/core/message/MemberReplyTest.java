@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.ProgramSettings;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
@@ -66,6 +67,41 @@ class MemberReplyTest extends FacilityFixture {
               });
       assertThat(readPhoto(member, replyId)).isEqualTo(PHOTO.getContent());
     }
+  }
+
+  @Test
+  void retractionReachesAColleagueAfterRetentionErasedTheReferralOnItsSender() {
+    long replyId = sendReply(referralId);
+    network.runSessions(worker, dayNurse, nightNurse);
+    authority.getAuthority().setSettings(new ProgramSettings(3_600));
+    authority.pushRoster(dayNurse);
+    network.runFor(Micros.DAY);
+    assertThat(readEntries(dayNurse)).containsExactly("DELETED 1-1");
+
+    TestApp.retractNote(dayNurse, replyId, "");
+    network.runSessions(dayNurse, nightNurse);
+
+    assertAnswered(false);
+    assertThat(listReplies(nightNurse))
+        .noneMatch(reply -> !reply.content().retraction() && reply.retractionId() == null);
+  }
+
+  @Test
+  void colleaguesDeletionErasesTheAuthorsReplyOnceItIsDelivered() {
+    long replyId = sendReply(referralId);
+    new TestInbox(nightNurse).deleteEntry(1);
+    network.runSessions(nightNurse, dayNurse);
+    dayNurse.boot();
+    assertThat(TestApp.getOutboxEntry(dayNurse, replyId).deleted()).isFalse();
+
+    network.runSessions(worker, dayNurse);
+    new TestInbox(worker).markEntries(TestInbox.READ, 1);
+    network.runSessions(worker, dayNurse);
+    network.runFor(2 * Micros.HOUR);
+
+    assertThat(readPhoto(worker, replyId)).isEqualTo(PHOTO.getContent());
+    assertThat(TestApp.getOutboxEntry(dayNurse, replyId).deleted()).isTrue();
+    assertThat(readPhoto(dayNurse, replyId)).isNull();
   }
 
   @Test

@@ -108,7 +108,12 @@ public enum Fact {
    */
   ORIGIN_WARNING(40),
   /** The version counts how often the statement in the subject was sent again with no receipt. */
-  STATUS_REPEATED(41);
+  STATUS_REPEATED(41),
+  /**
+   * The subject is a member, who has read the note and lacks an attachment while the version is
+   * odd.
+   */
+  AWAITS_ATTACHMENTS(48);
 
   private final int code;
 

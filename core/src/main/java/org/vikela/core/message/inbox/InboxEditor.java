@@ -260,7 +260,9 @@ public final class InboxEditor {
     InboxRecord previous = stored.record;
     stored.record =
         log.getStatuses()
-            .addImpliedStatement(previous.withFacts(previous.facts().mergeWith(facts)));
+            .addImpliedStatement(
+                log.getAwaitedAttachments()
+                    .clearOutdatedMark(previous.withFacts(previous.facts().mergeWith(facts))));
     Facts merged = stored.record.facts();
     if (merged.isSet(Fact.DELETED) && !previous.erased()) {
       transaction.requireErasure();
@@ -281,13 +283,22 @@ public final class InboxEditor {
     }
   }
 
+  /** Call this after the attachments of {@code stored} have changed. */
+  void clearAwaitedMark(StoredRecord stored) {
+    InboxRecord cleared = log.getAwaitedAttachments().clearOutdatedMark(stored.record);
+    if (!cleared.equals(stored.record)) {
+      stored.record = cleared;
+      writer.shareFacts(stored);
+    }
+  }
+
   /** Erases the payload of {@code stored}. The caller requires the store's erasure. */
   void eraseRecord(StoredRecord stored, boolean deletedLocally) {
     if (stored.record.isNote()) {
       notifyDeletionListeners(stored);
       payloads.keepOnlyReceipt(stored.record.encodePayloadKey());
     }
-    stored.record = stored.record.toTombstone();
+    stored.record = log.getAwaitedAttachments().clearOutdatedMark(stored.record.toTombstone());
     stored.deletedLocally = deletedLocally;
     writer.saveIndexed(stored);
     erasureListeners.forEach(listener -> listener.accept(stored.record));
@@ -317,8 +328,9 @@ public final class InboxEditor {
     String reason = update.setAsideReason();
     boolean forwarded = Boolean.TRUE.equals(update.forwarded());
     Facts facts =
-        record
-            .facts()
+        (Boolean.TRUE.equals(update.read())
+                ? log.getAwaitedAttachments().addOwnMark(record)
+                : record.facts())
             .withMark(Fact.READ, update.read())
             .withMark(Fact.ANSWERED, update.answered())
             .withMark(Fact.FORWARDED, update.forwarded());

@@ -52,6 +52,7 @@ public final class InboxLog {
   private final UnseenNotes unseenNotes;
   private final OnwardFacts onward;
   private final Forwarders forwarders;
+  private final AwaitedAttachments awaitedAttachments;
   private final FacilityNotes facilityNotes;
   private final CancelledNotes cancelledNotes;
   private final List<Consumer<AppendedNote>> appendListeners = new ArrayList<>();
@@ -75,6 +76,7 @@ public final class InboxLog {
     view =
         new InboxView(kernel.getIncarnation(), membership, standings, records, payloads, resolver);
     forwarders = new Forwarders(transaction, payloads, resolver, membership, changeLog);
+    awaitedAttachments = new AwaitedAttachments(membership);
     editor = new InboxEditor(transaction, membership, this);
     statuses = new StatusEditor(kernel, membership, this);
     unseenNotes = new UnseenNotes(membership, this);
@@ -146,6 +148,10 @@ public final class InboxLog {
     return forwarders;
   }
 
+  public AwaitedAttachments getAwaitedAttachments() {
+    return awaitedAttachments;
+  }
+
   public InboxQuery createQuery(InboxFilter filter, InboxFilter.@Nullable TermTest termTest) {
     return new InboxQuery(membership, this, filter, termTest);
   }
@@ -187,6 +193,7 @@ public final class InboxLog {
   public void recordNoteChange(int sender, long messageId) {
     StoredRecord stored = records.findNote(sender, messageId);
     if (stored != null) {
+      editor.clearAwaitedMark(stored);
       writer.reportChange(stored);
     }
   }
@@ -243,6 +250,11 @@ public final class InboxLog {
   public boolean isFacilityNoteErased(long messageId) {
     StoredRecord stored = records.findNote(messageId);
     return stored != null && stored.record.erased() && isShared(stored.record.stream());
+  }
+
+  public boolean isDeletedForAll(long messageId) {
+    StoredRecord stored = records.findNote(messageId);
+    return stored != null && stored.record.facts().isSet(Fact.DELETED);
   }
 
   /** Returns whether the note with {@code messageId} is a tombstone that no colleague gets. */

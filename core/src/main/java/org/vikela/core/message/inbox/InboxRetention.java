@@ -45,6 +45,7 @@ record InboxRetention(
     }
     InboxRecord record = stored.record;
     if (log.getForwarders().isAwaited(record, index)
+        || log.getAwaitedAttachments().isAwaitedByColleague(record)
         || (record.isNote()
             && (attachmentAge.applyAsLong(record.stream().sender(), record.messageId())
                     < periodMicros

@@ -166,7 +166,10 @@ public final class StatusFacts {
 
   /** Returns {@code facts} without the receipts and repeats of statements. */
   static Facts omitTransferFacts(Facts facts) {
-    return facts.omitSubjects(Fact.STATUS_DELIVERED).omitSubjects(Fact.STATUS_REPEATED);
+    return facts
+        .omitSubjects(Fact.STATUS_DELIVERED)
+        .omitSubjects(Fact.STATUS_REPEATED)
+        .omitSubjects(Fact.AWAITS_ATTACHMENTS);
   }
 
   /** States that a device showed the note at the age {@code delay}. */

@@ -78,6 +78,7 @@ public record Relay(
     ReceivedAttachments fragments =
         createFragments(kernel, membership, attachments, inboxLog, entries);
     inboxLog.addAppendListener(compression::issueNotice);
+    inboxLog.getAwaitedAttachments().setMissingFragmentTest(attachments::lacksFragments);
     attachments.setChangeListener(inboxLog::recordNoteChange);
     inboxLog.addAppendListener(note -> linkAttachments(note, fragments));
     inboxLog.addDeletionListener(entry -> eraseNoteData(entry, membership, outbox, attachments));

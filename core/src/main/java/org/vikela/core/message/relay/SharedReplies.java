@@ -2,6 +2,7 @@ package org.vikela.core.message.relay;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -41,6 +42,7 @@ public final class SharedReplies implements SharedItems {
   private final ReceivedAttachments fragments;
   private final ChangeLog changeLog;
   private final ReplyRows rows;
+  private BiConsumer<Long, Long> orphanListener = (noteId, replyId) -> {};
 
   SharedReplies(
       Kernel kernel,
@@ -65,13 +67,16 @@ public final class SharedReplies implements SharedItems {
     outbox.addStateListener(this::mergeState);
   }
 
+  /**
+   * {@code listener} gets the id of each erased facility note with that of each own reply to it.
+   */
+  public void setOrphanListener(BiConsumer<Long, Long> listener) {
+    orphanListener = listener;
+  }
+
   /** Shares a sent note if it answers a facility's note, or a shared reply. A repeat is ignored. */
   public void shareReply(OutboxEntry sent, NoteContent content) {
-    long answeredId = Objects.requireNonNull(content.inReplyTo());
-    ReplyCopy answered = rows.findReply(answeredId);
-    InboxEntry note =
-        inbox.findEntryById(
-            answered == null || isReceivedFacilityNote(answered) ? answeredId : answered.noteId());
+    InboxEntry note = findAnsweredNote(Objects.requireNonNull(content.inReplyTo()));
     if (note == null
         || !note.destination().isFacility()
         || note.destination().index() == sent.destination().index()
@@ -81,6 +86,24 @@ public final class SharedReplies implements SharedItems {
     ReplyCopy reply = ReplyCopy.signReply(membership, note, sent, content);
     saveReply(reply.withStoredMicros(clock.getAgeMicros()));
     shareFragments(reply, content);
+  }
+
+  /**
+   * Returns the inbox note that a reply to {@code answeredId} belongs to. Colleagues may still have
+   * a note that retention has erased here, with the copies of this device's replies to it.
+   */
+  private @Nullable InboxEntry findAnsweredNote(long answeredId) {
+    Long id = answeredId;
+    while (id != null) {
+      ReplyCopy answered = rows.findReply(id);
+      long noteId = answered == null || isReceivedFacilityNote(answered) ? id : answered.noteId();
+      InboxEntry note = inbox.findEntryOrTombstone(noteId);
+      if (note != null) {
+        return (id == answeredId || note.deleted()) && !inbox.isDeletedForAll(noteId) ? note : null;
+      }
+      id = outbox.findInReplyTo(id);
+    }
+    return null;
   }
 
   /** Returns whether another member addressed {@code reply} to a second facility of this device. */
@@ -243,6 +266,9 @@ public final class SharedReplies implements SharedItems {
       for (long messageId : rows.listReplyIds(noteId)) {
         ReplyCopy reply = rows.findReply(messageId);
         requireErasureIfOrphaned(reply, note);
+        if (outbox.findEntry(messageId) != null) {
+          orphanListener.accept(noteId, messageId);
+        }
         if (reply != null && reply.hasAttachments()) {
           // Its sender still offers the fragments, which the summary makes other members refuse.
           eraseAttachments(reply);

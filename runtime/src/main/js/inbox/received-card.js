@@ -54,7 +54,7 @@ function createActions(entry, hasText) {
 /** Returns the warning of an entry on which a records system keeps failing, and the button that sets it aside. */
 const createFailureParts = (entry) => (entry.failing ? [
   createNotice('warning', translate('entry.failingWarning', { reason: entry.failing.reason, name: entry.sender_name })),
-  createActionButton('button.skip', translate('entry.skip'), () => setMarks(entry, { set_aside: entry.failing })),
+  createActionButton('button.skip', translate('entry.skip'), () => setMarks(entry, { set_aside: { reason: `Skipped after ${entry.failing.reason}` } })),
 ] : []);
 
 function createAbsenceBody(entry, absence) {

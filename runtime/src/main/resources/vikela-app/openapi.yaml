@@ -331,6 +331,7 @@ paths:
                 answered: {type: boolean}
                 forwarded: {type: boolean}
                 possibly_forwarded: {const: true}
+                handled: {const: true, description: "A records system has the note's text but not yet its attachments, so a later revocation does not quarantine it"}
                 failing:
                   description: The error for which a forwarder is repeating the post; null, false, forwarded or set_aside removes the mark
                   type: [object, boolean, "null"]

@@ -233,6 +233,28 @@ class RevokedSenderTest extends FacilityFixture {
     assertThat(dayInbox.getCounts().undecidedCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retentionSparesANoteThatBecomesValidBehindAForwardersPosition(boolean disputed) {
+    authority.getAuthority().setSettings(new ProgramSettings(3_600));
+    if (disputed) {
+      dayInbox.markEntries(TestInbox.READ, 1);
+      deliverRetraction();
+    }
+    authority.revokeDevice(worker, dayNurse);
+    dayInbox.runAction(inbox -> inbox.registerForwarder("webhook", 2));
+    dayInbox.runAction(
+        disputed ? inbox -> inbox.decideDispute(1, false) : inbox -> inbox.acceptEntry(1));
+    dayInbox.markEntries(TestInbox.READ, 1);
+
+    network.runFor(2 * Micros.DAY);
+    assertThat(dayInbox.listKinds()).startsWith(MESSAGE);
+
+    dayInbox.markEntries(TestInbox.FORWARDED, 1);
+    network.runFor(2 * Micros.DAY);
+    assertThat(dayInbox.listKinds()).startsWith(InboxEntry.Kind.DELETED);
+  }
+
   private long deliverRetraction() {
     long retractionId = TestApp.retractNote(worker, referralId, "wrong patient");
     network.runSessions(worker, dayNurse);

@@ -114,7 +114,7 @@ class InboxConverterTest {
   @Test
   void upgradedMemberGetsTheFactsThatSheHadSkipped() {
     new TestInbox(colleague)
-        .markEntries(new InboxMarks.Update(null, null, null, null, null, true), 1);
+        .markEntries(new InboxMarks.Update(null, null, null, null, null, true, false), 1);
     network.runSessions(member, colleague, member);
 
     upgradeMember(new FieldWriter(), false);

@@ -3,14 +3,15 @@ package org.vikela.node.client;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import org.apache.hc.core5.http.HttpStatus;
 
 /** A server answered with an error status. */
 public final class ApiException extends IOException {
-  /**
-   * These statuses blame the URL, the credentials or the connection, so every request gets them.
-   */
-  private static final Set<Integer> CONFIGURATION_STATUSES =
-      Set.of(401, 402, 403, 404, 405, 407, 410, 421, 426);
+  /** These statuses blame the URL or the credentials, whatever a request holds. */
+  private static final Set<Integer> CONFIGURATION_STATUSES = Set.of(301, 308, 401, 407);
+
+  /** A wrong URL or account gets these statuses, and so does one request that a rule forbids. */
+  private static final Set<Integer> AMBIGUOUS_STATUSES = Set.of(402, 403, 404, 405, 410, 421, 426);
 
   private final int status;
   private final String serverReason;
@@ -25,6 +26,16 @@ public final class ApiException extends IOException {
     this.serverReason = serverReason;
     this.retryDelay = retryDelay;
     this.status = status;
+  }
+
+  /** Returns the transient failure for a 2xx answer that may not be the server's. */
+  static ApiException createInterception(String description) {
+    String advice = "expected 201 or 202; check the URL, and whether the network needs a login";
+    return new ApiException(
+        HttpStatus.SC_NETWORK_AUTHENTICATION_REQUIRED,
+        description + ", " + advice,
+        Duration.ZERO,
+        "got another answer, " + advice);
   }
 
   public int getStatus() {
@@ -43,7 +54,14 @@ public final class ApiException extends IOException {
 
   /** Returns whether the server refuses what this request holds, so that others may succeed. */
   boolean isContentRefused() {
-    return status >= 400 && !isTransient() && !CONFIGURATION_STATUSES.contains(status);
+    return status >= 400
+        && !isTransient()
+        && !isConfigurationRefused()
+        && !AMBIGUOUS_STATUSES.contains(status);
+  }
+
+  boolean isConfigurationRefused() {
+    return CONFIGURATION_STATUSES.contains(status);
   }
 
   /** Returns the status with the server's own explanation, which may quote the request. */

@@ -115,7 +115,7 @@ final class CursorMigration {
       String form = formsByIndex.getOrDefault(position.index(), row.form());
       if (earlier.status() != Status.ACCEPTED) {
         ledger.putRow(
-            new Row(post.key(), status, position, row.possiblySaved(), form, localFields)
+            new Row(post.key(), status, position, row.possiblySaved(), form, localFields, null)
                 .withStatus(post, status));
       }
     }

@@ -29,24 +29,11 @@ record DeviceInbox(DeviceClient device, CursorOwner owner, Retrier retrier) {
         .map(owner::addDeviceFields);
   }
 
-  /** Returns the latest entry of a note, unless it is deleted. */
-  Optional<JsonNode> findNote(JsonNode messageId) throws IOException, InterruptedException {
-    return callDevice(() -> device.getJson("/v1/inbox/messages/" + messageId.asText()));
-  }
-
-  /** Returns the entries that {@code entry} corrects, latest first, up to the first missing one. */
-  List<JsonNode> listReplacedEntries(JsonNode entry) throws IOException, InterruptedException {
-    List<JsonNode> entries = new ArrayList<>();
-    Optional<JsonNode> current = Optional.of(entry);
-    while (current.isPresent() && current.get().has("corrects")) {
-      long sequence = current.get().path("sequence").asLong();
-      current =
-          findNote(current.get().path("corrects"))
-              .filter(found -> found.path("sender").equals(entry.path("sender")))
-              .filter(found -> found.path("sequence").asLong() < sequence);
-      current.ifPresent(entries::add);
-    }
-    return entries;
+  /** Returns the latest entry of a note. */
+  Optional<JsonNode> findNoteOrTombstone(String messageId)
+      throws IOException, InterruptedException {
+    return callDevice(() -> device.getJson("/v1/inbox/messages/" + messageId + "?deleted=true"))
+        .map(owner::addDeviceFields);
   }
 
   /** Returns the content keys of the forms that are withdrawn under every name. */

@@ -6,10 +6,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.vikela.node.client.Ledger.Row;
 import org.vikela.node.client.Ledger.Status;
+import org.vikela.node.client.Ledger.Version;
 import org.vikela.runtime.http.Json;
 
 /**
@@ -28,10 +32,25 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       "The clinic that sent this form onward reports that the worker has retracted it."
           + " Retry only if the clinic confirms that she did not.";
 
-  private record Link(String kind, String field) {}
+  private static final String ERASED_CORRECTION_REASON =
+      "A restore erased this form's correction, which the records system may have."
+          + " Ask the worker to send her correction again.";
 
-  private static final List<Link> LINKS =
-      List.of(new Link("repeat", "repeat_of"), new Link("correction", "corrects"));
+  private static final String SECOND_RECORD_REASON =
+      "The records system has this form and an earlier version of it as two submissions."
+          + " Remove the earlier one there, and then retry.";
+
+  /** The reasons that forwarders write. Any other is a person's. */
+  private static final Pattern FORWARDER_REASON =
+      Pattern.compile(
+          "(Attachment '.*': )?(HTTP \\d{3}|No answer:|Not sent:)|"
+              + Stream.of(
+                      ERASED_RETRACTION_REASON,
+                      RETRACTED_ORIGIN_REASON,
+                      ERASED_CORRECTION_REASON,
+                      SECOND_RECORD_REASON)
+                  .map(Pattern::quote)
+                  .collect(Collectors.joining("|")));
 
   /**
    * Computes the work for {@code entry}.
@@ -40,32 +59,26 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
    * @param withdrawnForms the content keys of the withdrawn forms
    */
   static DuePosts compute(
-      JsonNode entry,
-      boolean onlySubmissions,
-      Set<String> withdrawnForms,
-      Function<Post, Row> ledger) {
+      JsonNode entry, boolean onlySubmissions, Set<String> withdrawnForms, Ledger ledger) {
     List<Post> posts = new ArrayList<>();
     ObjectNode marks = Json.createObject();
     Post note = Post.ofNote(entry);
-    Row row = ledger.apply(note);
+    Row row = ledger.getRow(note);
     String kind = entry.path("kind").asText();
     if (entry.has("accepted_as")
         || entry.has("replaced_by")
         || entry.has("deleted")
-        || (row.status() == Status.SKIPPED && row.isAt(entry))) {
+        || (row.status() == Status.SKIPPED && !isRetried(entry, row))) {
       return new DuePosts(posts, marks, false);
     }
     boolean accepted = row.status() == Status.ACCEPTED;
     boolean valid = kind.equals("message") && !isWithheld(entry, onlySubmissions);
     boolean hasBody = kind.equals("message") || kind.equals("quarantined");
-    if (valid && isRetractedInLedger(entry, row)) {
+    String reason = findSetAsideReason(entry, row);
+    if (valid && !reason.isEmpty()) {
       valid = false;
       if (!entry.has("set_aside")) {
-        marks
-            .putObject("set_aside")
-            .put(
-                "reason",
-                isOriginRetracted(entry) ? RETRACTED_ORIGIN_REASON : ERASED_RETRACTION_REASON);
+        marks.putObject("set_aside").put("reason", reason);
       }
     } else if (valid) {
       posts.addAll(accepted ? Post.listAttachmentPosts(entry) : List.of(note));
@@ -78,24 +91,18 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     boolean complete =
         (hasBody ? accepted : kind.equals("gap") && !onlySubmissions && !Post.isDamaged(entry))
             && !awaitsFiles
-            && posts.stream().allMatch(post -> ledger.apply(post).status() == Status.ACCEPTED);
+            && posts.stream().allMatch(post -> ledger.getRow(post).status() == Status.ACCEPTED);
     if (complete && !entry.path("forwarded_here").asBoolean()) {
       marks.put("forwarded", true);
     } else if (hasBody && !valid && row.possiblySaved() && !entry.has("possibly_forwarded")) {
       marks.put("possibly_forwarded", true);
     }
     if (!onlySubmissions && entry.hasNonNull("message_id")) {
-      LINKS.stream()
-          .filter(link -> accepted && entry.has(link.field))
-          .forEach(link -> posts.add(Post.ofLink(entry, link.kind, link.field)));
-      if (accepted && entry.has("retraction_decision")) {
-        posts.addAll(listDecisionPosts(entry, ledger));
-      }
-      if ((accepted || row.possiblySaved()) && withdrawnForms.contains(row.form())) {
-        posts.add(Post.ofFormWithdrawal(entry));
-      }
+      posts.addAll(listNotices(entry, row, withdrawnForms, ledger));
+    } else if (accepted && hasBody && isSecondRecord(entry, row, ledger)) {
+      marks.putObject("set_aside").put("reason", SECOND_RECORD_REASON);
     }
-    posts.removeIf(post -> isSettled(post, ledger.apply(post)));
+    posts.removeIf(post -> isSettled(post, ledger.getRow(post)));
     return new DuePosts(posts, marks, awaitsFiles);
   }
 
@@ -112,7 +119,9 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     }
     Post note = Post.ofNote(entry);
     Status status = ledger.getRow(note).status();
-    if (status != Status.ACCEPTED && (retracted || status != Status.RETRACTED)) {
+    if (status != Status.ACCEPTED
+        && status != Status.SKIPPED
+        && (retracted || status != Status.RETRACTED)) {
       ledger.putStatus(note, Status.RETRACTED);
     }
   }
@@ -132,20 +141,77 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
         || posts.stream().anyMatch(post -> post.type() != Post.Type.NOTICE);
   }
 
+  private static List<Post> listNotices(
+      JsonNode entry, Row row, Set<String> withdrawnForms, Ledger ledger) {
+    List<Post> notices = new ArrayList<>();
+    boolean isMessage = entry.path("kind").asText().equals("message");
+    if (isMessage && entry.has("retracts")) {
+      addIfRecorded(notices, Post.ofEarlyRetraction(entry), ledger);
+    }
+    if (row.status() == Status.ACCEPTED) {
+      if (entry.has("repeat_of")) {
+        notices.add(Post.ofLink(entry, "repeat", "repeat_of", entry.path("repeat_of").asText()));
+      }
+      Post.listReplacedIds(entry)
+          .forEach(id -> notices.add(Post.ofLink(entry, "correction", "corrects", id)));
+      if (entry.has("retraction_decision")) {
+        long number = entry.path("retraction_decision").asLong();
+        notices.addAll(listDecisionPosts(number, next -> Post.ofDecision(entry, next), ledger));
+      }
+    } else if (!row.possiblySaved()) {
+      return notices;
+    }
+    if (entry.has("retracted_by")) {
+      addIfRecorded(notices, Post.ofDecision(entry, 1), ledger);
+    }
+    if (!entry.has("retracts") && (isMessage || entry.has("rejected"))) {
+      notices.addAll(
+          listDecisionPosts(isMessage ? 1 : 2, next -> Post.ofNoteDecision(entry, next), ledger));
+    }
+    if (withdrawnForms.contains(row.form())) {
+      notices.add(Post.ofFormWithdrawal(entry));
+    }
+    return notices;
+  }
+
+  private static void addIfRecorded(List<Post> notices, Post notice, Ledger ledger) {
+    if (ledger.getRow(notice).status() != Status.UNSENT) {
+      notices.add(notice);
+    }
+  }
+
   /**
    * Returns a post for each decision number from 2, so that the ledger has no hole among them; the
-   * retraction's own post stands for 1. A restore can lower the entry's number, so the last post is
-   * the first with its verdict that no attempted one outranks.
+   * post of the decision's subject stands for 1. A restore can lower {@code entryNumber}, so the
+   * last post is the first with its verdict that no attempted one outranks.
    */
-  private static List<Post> listDecisionPosts(JsonNode entry, Function<Post, Row> ledger) {
-    long entryNumber = entry.path("retraction_decision").asLong();
+  private static List<Post> listDecisionPosts(
+      long entryNumber, LongFunction<Post> postByNumber, Ledger ledger) {
     long lastNumber = entryNumber;
-    while (ledger.apply(Post.ofDecision(entry, lastNumber + 1)).status() != Status.UNSENT) {
+    while (ledger.getRow(postByNumber.apply(lastNumber + 1)).status() != Status.UNSENT) {
       lastNumber++;
     }
     return LongStream.rangeClosed(2, lastNumber + (lastNumber - entryNumber) % 2)
-        .mapToObj(number -> Post.ofDecision(entry, number))
+        .mapToObj(postByNumber)
         .toList();
+  }
+
+  /** Returns whether a late edit has joined two submissions that the server holds separately. */
+  private static boolean isSecondRecord(JsonNode entry, Row row, Ledger ledger) {
+    List<String> replacedIds = Post.listReplacedIds(entry);
+    if (replacedIds.isEmpty() || !row.isAt(entry) || entry.has("set_aside")) {
+      return false;
+    }
+    Version own = ledger.findVersion(entry, entry.path("message_id").asText());
+    return own != null
+        && "".equals(own.deprecatedId())
+        && replacedIds.stream()
+            .map(id -> ledger.findVersion(entry, id))
+            .anyMatch(
+                earlier ->
+                    earlier != null
+                        && earlier.deprecatedId() != null
+                        && !earlier.instanceId().equals(own.instanceId()));
   }
 
   /** OpenRosa cannot mark a submission as retracted, and needs only the latest version of one. */
@@ -154,24 +220,48 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
         || (onlySubmissions
             && (entry.has("retracted_by")
                 || entry.has("corrected_by")
+                || entry.has("missing_correction")
                 || !OpenRosaServer.hasInstanceId(entry)));
   }
 
-  /** A retraction ends only by its rejection. A person's retry, or acceptance, overrides it. */
-  private static boolean isRetractedInLedger(JsonNode entry, Row row) {
-    return row.status() == Status.RETRACTED
-        && !entry.has("rejected_retraction")
-        && (row.isAt(entry) || !entry.has("accepted_from"));
+  /**
+   * Returns why the ledger withholds a form that the inbox shows as valid, or "". A retraction ends
+   * only by its rejection. A person's retry overrides the ledger.
+   */
+  private static String findSetAsideReason(JsonNode entry, Row row) {
+    if (isRetried(entry, row)) {
+      return "";
+    } else if (row.status() == Status.RETRACTED && !entry.has("rejected_retraction")) {
+      return isOriginRetracted(entry) ? RETRACTED_ORIGIN_REASON : ERASED_RETRACTION_REASON;
+    }
+    return row.status() == Status.CORRECTED ? ERASED_CORRECTION_REASON : "";
   }
 
-  /** A refusal holds only while a person can see it, and has not asked for a retry. */
+  /** A note that is copied again after a wipe has another index too, but no earlier entry. */
+  private static boolean isRetried(JsonNode entry, Row row) {
+    return !row.isAt(entry) && entry.has("accepted_from");
+  }
+
+  /** The mark is shared, and another forwarder's refusal says nothing about this one's system. */
+  private static boolean isSkipped(Post post) {
+    JsonNode reason = post.entry().at("/set_aside/reason");
+    return post.type() != Post.Type.NOTICE
+        && reason.isTextual()
+        && !FORWARDER_REASON.matcher(reason.asText()).lookingAt();
+  }
+
+  /**
+   * A refusal holds only while a person can see it, and has not asked for a retry. A person's skip
+   * ends the attempts of a post that has failed.
+   */
   private static boolean isSettled(Post post, Row row) {
     return switch (row.status()) {
       case ACCEPTED -> true;
-      case SKIPPED -> row.isAt(post.entry());
+      case SKIPPED -> !isRetried(post.entry(), row);
       case REFUSED ->
           post.setsEntryAside() && post.entry().has("set_aside") && row.isAt(post.entry());
-      case ATTEMPTED, UNSENT, RETRACTED -> false;
+      case ATTEMPTED -> isSkipped(post);
+      case UNSENT, DUE, RETRACTED, CORRECTED -> false;
     };
   }
 }

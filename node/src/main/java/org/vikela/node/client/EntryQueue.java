@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -18,8 +17,8 @@ import org.vikela.node.client.InboxCursor.Position;
 
 /**
  * The unfinished entries, and which to attempt next. A note waits only for the earlier notes of its
- * sender. Entries that failed take turns under one backoff, which delays the others only during an
- * outage. An update or a poll takes logarithmic time.
+ * sender. Each failed entry has its own backoff. Failures of different entries with no success
+ * between them suggest an outage, and delay all. An update or a poll takes logarithmic time.
  */
 final class EntryQueue {
   private static final Comparator<Task> INBOX_ORDER =
@@ -49,6 +48,15 @@ final class EntryQueue {
     private String resumeCursor;
     private boolean needsEntry;
     private boolean awaitsFiles;
+    private boolean awaitsRetractedNote;
+    private int failureCount;
+    private long answerCountAtFailure;
+
+    /** Whether other posts were answered between its failures, which thus show no outage. */
+    private boolean failsAlone;
+
+    /** Changes only while the task is not in {@code failed}, which it orders. */
+    private long retryNanos;
 
     /** Changes only while the task is not in {@code ready}, which it orders. */
     private boolean hasOnlyFollowUps;
@@ -78,11 +86,16 @@ final class EntryQueue {
       new TreeSet<>(
           Comparator.<Task, Boolean>comparing(task -> task.hasOnlyFollowUps)
               .thenComparing(INBOX_ORDER));
-  private final Set<Task> failed = new LinkedHashSet<>();
+  private final NavigableSet<Task> failed =
+      new TreeSet<>(
+          Comparator.<Task>comparingLong(task -> task.retryNanos).thenComparing(INBOX_ORDER));
   private final Retrier retrier;
-  private int retryCount;
-  private long retryNanos = System.nanoTime();
-  private boolean outage;
+  private final long startNanos = System.nanoTime();
+  private @Nullable Task lastFailed;
+  private long answerCount;
+  private int sharedRetryCount;
+  private long nextRetryNanos;
+  private long nextFirstAttemptNanos;
   private boolean lastWasRetry;
 
   EntryQueue(Retrier retrier) {
@@ -105,14 +118,15 @@ final class EntryQueue {
     Set<String> deferredKeys = task.deferredKeys;
     Optional<Post> next =
         due.posts().stream().filter(post -> !deferredKeys.contains(post.key())).findFirst();
+    task.failedEntry = task.failedEntry == null ? null : entry;
     task.needsEntry = due.needsEntry();
     task.awaitsFiles = due.awaitsFiles();
     ready.remove(task);
     task.hasOnlyFollowUps = next.isEmpty() || !next.get().isOrdered();
     if (task.hasOnlyFollowUps) {
       leaveStream(task);
-    } else {
-      task.stream.add(task);
+    } else if (task.stream.add(task) && task.stream.first().awaitsRetractedNote) {
+      markReady(task.stream.first());
     }
     if (next.isEmpty()) {
       failed.remove(task);
@@ -124,48 +138,78 @@ final class EntryQueue {
 
   /** Removes and returns the task that is to be attempted now, if any. */
   @Nullable Task pollTask() {
-    boolean retryDue = System.nanoTime() - retryNanos >= 0;
     while (!ready.isEmpty() && ready.first().isBlocked()) {
       ready.pollFirst();
     }
-    // Retries alternate with first attempts, so that neither can starve the other.
-    lastWasRetry = retryDue && !failed.isEmpty() && (!lastWasRetry || ready.isEmpty());
-    if (lastWasRetry) {
-      Task task = failed.iterator().next();
-      failed.remove(task);
-      return task;
+    long nowNanos = getNanos();
+    boolean retryDue = !failed.isEmpty() && nowNanos >= getRetryNanos(failed.first());
+    boolean firstAttemptDue = !ready.isEmpty() && nowNanos >= nextFirstAttemptNanos;
+    if (!retryDue && !firstAttemptDue) {
+      return null;
     }
-    return retryDue || !outage ? ready.pollFirst() : null;
+    // Retries alternate with first attempts, so that neither can starve the other.
+    lastWasRetry = retryDue && !(lastWasRetry && firstAttemptDue);
+    return lastWasRetry ? failed.pollFirst() : ready.pollFirst();
   }
 
-  /** Returns the time until the backoff ends, or nothing if no task is due. */
+  /** Returns the time until the next attempt, or nothing if no task is due. */
   Optional<Duration> findDelay() {
-    return failed.isEmpty() && ready.isEmpty()
+    long nextNanos =
+        Math.min(
+            failed.isEmpty() ? Long.MAX_VALUE : getRetryNanos(failed.first()),
+            ready.isEmpty() ? Long.MAX_VALUE : nextFirstAttemptNanos);
+    return nextNanos == Long.MAX_VALUE
         ? Optional.empty()
-        : Optional.of(Duration.ofNanos(Math.max(0, retryNanos - System.nanoTime())));
+        : Optional.of(Duration.ofNanos(Math.max(0, nextNanos - getNanos())));
+  }
+
+  /** Returns whether the last attempt of {@code entry} has failed. */
+  boolean isFailing(JsonNode entry) {
+    Task task = tasks.get(Position.of(entry));
+    return task != null && task.failedEntry != null;
   }
 
   /** Ends an attempt without a failure. The task waits for a change, such as that of its mark. */
   void suspendTask(Task task) {
-    task.failedEntry = null;
-    ready.remove(task);
+    resetTask(task, false);
     leaveStream(task);
+  }
+
+  /** Ends the attempt of a retraction that waits for its note, until another note waits for it. */
+  void deferTask(Task task) {
+    resetTask(task, true);
   }
 
   /** Records that the records system has answered a post for good. */
   void resetBackoff() {
-    retryCount = 0;
-    outage = false;
+    answerCount++;
+    lastFailed = null;
+    sharedRetryCount = 0;
+    nextRetryNanos = 0;
+    nextFirstAttemptNanos = 0;
   }
 
-  void retryTask(Task task, JsonNode entry, IOException failure) {
-    outage = HttpFailures.isOutage(failure);
-    if (outage || failed.isEmpty() || task.failedEntry != null) {
-      retryNanos = System.nanoTime() + retrier.computeDelay(retryCount++, failure).toNanos();
-    }
-    task.failedEntry = entry;
+  /** Returns the delay before the next attempt of {@code task}. */
+  Duration retryTask(Task task, JsonNode entry, IOException failure) {
+    long nowNanos = getNanos();
     ready.remove(task);
+    failed.remove(task);
+    task.failsAlone |= task.failureCount > 0 && answerCount > task.answerCountAtFailure;
+    task.answerCountAtFailure = answerCount;
+    task.retryNanos = nowNanos + retrier.computeDelay(task.failureCount++, failure).toNanos();
+    task.failedEntry = entry;
     failed.add(task);
+    long delayNanos = task.failsAlone ? 0 : Retrier.getRequestedDelay(failure).toNanos();
+    if (lastFailed != null && !lastFailed.equals(task)) {
+      delayNanos = Math.max(delayNanos, retrier.computeBackoff(sharedRetryCount++).toNanos());
+    }
+    nextRetryNanos = Math.max(nextRetryNanos, nowNanos + delayNanos);
+    if (!task.failsAlone && HttpFailures.isOutage(failure)) {
+      nextFirstAttemptNanos = nowNanos + delayNanos;
+    }
+    lastFailed = task;
+    lastWasRetry = true;
+    return Duration.ofNanos(getRetryNanos(task) - nowNanos);
   }
 
   void removeTask(Task task) {
@@ -195,15 +239,33 @@ final class EntryQueue {
     }
   }
 
-  /** Has the entries that await a file read again, since the end of its lifetime is no change. */
-  void resumeAwaitingFiles() {
-    tasks.values().stream().filter(task -> task.awaitsFiles).forEach(this::markReady);
+  /** Has the entries that await a file or a note read again, since a timeout is no change. */
+  void resumeWaiting() {
+    tasks.values().stream()
+        .filter(task -> task.awaitsFiles || task.awaitsRetractedNote)
+        .forEach(this::markReady);
   }
 
   /** Records that the feed is being read again from its start. */
   void restartFeed() {
     tasks.values().forEach(task -> task.resumeCursor = "");
     resumeAll();
+  }
+
+  private long getNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  private long getRetryNanos(Task task) {
+    return Math.max(task.retryNanos, nextRetryNanos);
+  }
+
+  private void resetTask(Task task, boolean awaitsRetractedNote) {
+    task.awaitsRetractedNote = awaitsRetractedNote;
+    task.failedEntry = null;
+    task.failureCount = 0;
+    task.failsAlone = false;
+    ready.remove(task);
   }
 
   private void leaveStream(Task task) {

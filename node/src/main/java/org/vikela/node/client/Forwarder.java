@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.message.api.InboxMarks;
 import org.vikela.node.client.EntryQueue.Task;
 import org.vikela.node.client.Ledger.Progress;
 import org.vikela.node.client.PostSender.Failure;
@@ -25,17 +27,20 @@ public final class Forwarder implements Closeable {
   private static final long RESUME_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final Duration LONG_POLL = Duration.ofSeconds(InboxReader.LONG_POLL_SECONDS);
 
+  /** Leaves room for the prefix that the app adds when a person skips the note. */
+  private static final int MAX_REASON_LENGTH = InboxMarks.MAX_REASON_LENGTH - 100;
+
   private final Path cursorFile;
   private final RecordsSystem system;
   private final InboxReader.Handler listener;
   private final Ledger ledger;
   private final DeviceInbox inbox;
   private final PostSender sender;
+  private final LedgerUpdater updater;
   private final EntryQueue queue;
   private Set<String> withdrawnForms;
   private String cursor;
   private long lastIndex;
-  private long reportedIndex = -1;
   private long attemptCount;
   private long fileCheckNanos = System.nanoTime();
   private long resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
@@ -57,24 +62,33 @@ public final class Forwarder implements Closeable {
     this.system = system;
     this.listener = listener;
     ledger = new Ledger(cursorFile);
-    CursorOwner owner = ledger.findOwner();
-    if (owner == null) {
-      InboxCursor earlier = new InboxCursor(cursorFile, initialIndex);
-      owner = CursorMigration.fillLedger(earlier, device, retrier, system, ledger);
-    }
-    inbox = new DeviceInbox(device, owner, retrier);
-    sender = new PostSender(inbox, system, ledger);
     queue = new EntryQueue(retrier);
-    Progress progress = ledger.getProgress();
-    withdrawnForms = progress.withdrawnForms();
-    lastIndex = progress.lastIndex();
-    boolean restored =
-        readPage(progress.lastCursor(), 1, Duration.ZERO).path("restarted").asBoolean();
-    cursor = restored ? "" : progress.resumeCursor();
-    ledger.openForWriting(owner);
-    // Until the feed is read, the device may have a position from before a restore.
-    reportPosition(0);
-    readWithdrawnForms();
+    boolean opened = false;
+    try {
+      CursorOwner owner = ledger.findOwner();
+      if (owner == null) {
+        InboxCursor earlier = new InboxCursor(cursorFile, initialIndex);
+        owner = CursorMigration.fillLedger(earlier, device, retrier, system, ledger);
+      }
+      inbox = new DeviceInbox(device, owner, retrier);
+      sender = new PostSender(inbox, system, ledger);
+      updater = new LedgerUpdater(inbox, ledger, system.takesOnlySubmissions());
+      Progress progress = ledger.getProgress();
+      withdrawnForms = progress.withdrawnForms();
+      lastIndex = progress.lastIndex();
+      boolean restored =
+          readPage(progress.lastCursor(), 1, Duration.ZERO).path("restarted").asBoolean();
+      cursor = restored ? "" : progress.resumeCursor();
+      ledger.openForWriting(owner);
+      // Until the feed is read, the device may have a position from before a restore.
+      reportPosition(0);
+      readWithdrawnForms();
+      opened = true;
+    } finally {
+      if (!opened) {
+        ledger.close();
+      }
+    }
   }
 
   /** Returns once every entry that the inbox has is posted, refused, or waiting for a change. */
@@ -115,7 +129,7 @@ public final class Forwarder implements Closeable {
       queue.resumeAll();
     } else if (System.nanoTime() - fileCheckNanos >= 0) {
       fileCheckNanos = System.nanoTime() + LONG_POLL.toNanos();
-      queue.resumeAwaitingFiles();
+      queue.resumeWaiting();
     }
     readChanges(Duration.ZERO);
     Task task = queue.pollTask();
@@ -127,9 +141,7 @@ public final class Forwarder implements Closeable {
     }
     JsonNode entry = inbox.findEntry(task.position).orElse(null);
     if (entry == null && task.failedEntry != null) {
-      // If the note is at another index now, the state there holds.
-      entry =
-          inbox.findNote(task.failedEntry.path("message_id")).isEmpty() ? task.failedEntry : null;
+      entry = findLostEntry(task.failedEntry);
     }
     if (entry == null) {
       queue.removeTask(task);
@@ -137,9 +149,24 @@ public final class Forwarder implements Closeable {
     }
     DuePosts due = updateEntry(entry, cursor);
     if (!due.isFinished() && !task.isBlocked()) {
-      attemptEntry(task, entry, due);
+      boolean deferred = !task.isBlocking() && updater.deferRetraction(entry);
+      attemptEntry(task, entry, deferred ? computeDuePosts(entry) : due, deferred);
     }
     return true;
+  }
+
+  /**
+   * Returns what is to be posted of an entry that a restore has removed, or null if its note is at
+   * another index now. A note is not posted without its retraction or correction.
+   */
+  private @Nullable JsonNode findLostEntry(JsonNode entry)
+      throws IOException, InterruptedException {
+    if (inbox.findNoteOrTombstone(entry.path("message_id").asText()).isPresent()) {
+      return null;
+    }
+    return entry.has("retracted_by") || entry.has("corrected_by")
+        ? entry.<ObjectNode>deepCopy().put("kind", "deleted")
+        : entry;
   }
 
   private void attemptAll() throws IOException, InterruptedException {
@@ -174,7 +201,6 @@ public final class Forwarder implements Closeable {
       if (page.path("restarted").asBoolean()) {
         cursor = "";
         queue.restartFeed();
-        reportedIndex = -1;
         reportPosition(0);
       }
       for (JsonNode entry : page.path("entries")) {
@@ -205,21 +231,25 @@ public final class Forwarder implements Closeable {
     return page;
   }
 
-  private DuePosts updateEntry(JsonNode entry, String readAfter) throws IOException {
-    if (system.takesOnlySubmissions()) {
-      DuePosts.recordRetraction(entry, ledger);
-    }
+  private DuePosts updateEntry(JsonNode entry, String readAfter)
+      throws IOException, InterruptedException {
+    updater.recordEntry(entry);
     DuePosts due = computeDuePosts(entry);
+    if (entry.has("failing")
+        && queue.isFailing(entry)
+        && due.posts().stream().noneMatch(Post::isOrdered)) {
+      inbox.markEntry(entry, Json.createObject().put("failing", false));
+    }
     queue.updateEntry(entry, due, readAfter);
     return due;
   }
 
   private DuePosts computeDuePosts(JsonNode entry) {
-    return DuePosts.compute(entry, system.takesOnlySubmissions(), withdrawnForms, ledger::getRow);
+    return DuePosts.compute(entry, system.takesOnlySubmissions(), withdrawnForms, ledger);
   }
 
   /** Gives each post one attempt, and then sets the marks that the entry has earned. */
-  private void attemptEntry(Task task, JsonNode entry, DuePosts initial)
+  private void attemptEntry(Task task, JsonNode entry, DuePosts initial, boolean deferred)
       throws IOException, InterruptedException {
     Set<String> attemptedKeys = new HashSet<>(task.deferredKeys);
     JsonNode marked = entry;
@@ -229,7 +259,7 @@ public final class Forwarder implements Closeable {
     // The outcome of a note's post makes its attachments and notices due.
     for (int pass = 0; pass < 2; pass++, due = computeDuePosts(entry)) {
       for (Post post : due.posts()) {
-        if (!attemptedKeys.add(post.key())) {
+        if ((deferred && post.isOrdered()) || !attemptedKeys.add(post.key())) {
           continue;
         }
         Failure failure = sender.sendPost(post);
@@ -246,6 +276,9 @@ public final class Forwarder implements Closeable {
         notePosted |= post.type() == Post.Type.ENTRY;
         if (failure != null) {
           marked = reportRefusal(task, post, failure.cause());
+        } else if (post.type() == Post.Type.ENTRY && !entry.path("attachments").isEmpty()) {
+          // The forwarded mark waits for the attachments.
+          inbox.markEntry(entry, Json.createObject().put("handled", true));
         }
       }
     }
@@ -260,17 +293,23 @@ public final class Forwarder implements Closeable {
       printEntry(inbox.owner().addDeviceFields(marked));
     }
     queue.updateEntry(entry, due, cursor);
-    if (retry == null) {
-      queue.suspendTask(task);
-    } else {
+    if (retry != null) {
       retryTask(task, entry, retry);
+    } else if (deferred) {
+      queue.deferTask(task);
+    } else {
+      queue.suspendTask(task);
     }
   }
 
   /** No answer tells a failing note from an outage, so a person must see it and decide. */
   private void markFailing(Task task, Post post, IOException cause)
       throws IOException, InterruptedException {
-    if (task.failedEntry != null && !HttpFailures.isOutage(cause) && !post.entry().has("failing")) {
+    if (task.failedEntry != null
+        && post.isOrdered()
+        && !HttpFailures.isUnreachable(cause)
+        && !post.entry().has("failing")
+        && !post.entry().has("set_aside")) {
       inbox.markEntry(post.entry(), createReasonMark("failing", post, cause));
     }
   }
@@ -283,21 +322,24 @@ public final class Forwarder implements Closeable {
     String reason =
         cause instanceof ApiException answer
             ? answer.describeRefusal()
-            : "No answer: " + cause.getMessage();
+            : (cause instanceof PostSender.UnsendableException ? "Not sent: " : "No answer: ")
+                + cause.getMessage();
     ObjectNode marks = Json.createObject();
-    marks.putObject(markName).put("reason", file + reason);
+    String text = file + reason;
+    marks
+        .putObject(markName)
+        .put("reason", text.substring(0, Math.min(text.length(), MAX_REASON_LENGTH)));
     return marks;
   }
 
   private void retryTask(Task task, JsonNode entry, Failure failure) {
-    queue.retryTask(task, entry, failure.cause());
+    long delayMillis = queue.retryTask(task, entry, failure.cause()).toMillis();
     String advice =
-        task.isBlocking() && !HttpFailures.isOutage(failure.cause())
+        task.isBlocking() && !HttpFailures.isUnreachable(failure.cause())
             ? ". Its sender's later notes wait for it, unless you run 'vikela inbox --skip "
                 + entry.path("index")
                 + "'"
             : "";
-    long delayMillis = queue.findDelay().orElseThrow().toMillis();
     logEntry(
         entry,
         "failed: "
@@ -349,11 +391,9 @@ public final class Forwarder implements Closeable {
         redacted.remove(List.of("body_base64", "quarantined_body_base64", "attachments")));
   }
 
+  /** An unchanged position is reported too, as the device may have forgotten this forwarder. */
   private void reportPosition(long index) throws IOException, InterruptedException {
-    if (index != reportedIndex) {
-      inbox.reportPosition(index, system.takesOnlySubmissions());
-      reportedIndex = index;
-    }
+    inbox.reportPosition(index, system.takesOnlySubmissions());
   }
 
   private void logEntry(JsonNode entry, String text) {

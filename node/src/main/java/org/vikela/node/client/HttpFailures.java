@@ -13,15 +13,20 @@ import org.apache.hc.core5.http.HttpStatus;
 final class HttpFailures {
   private HttpFailures() {}
 
-  /** Returns whether {@code failure} is transient, and cannot depend on the request's content. */
+  /** Returns whether {@code failure} is transient, and suggests that every request would fail. */
   static boolean isOutage(IOException failure) {
     return failure instanceof ApiException answer
         ? answer.isTransient() && (!mayHaveSucceeded(answer) || !answer.getRetryDelay().isZero())
-        : failure instanceof ConnectException
-            || failure instanceof ConnectTimeoutException
-            || failure instanceof NoRouteToHostException
-            || failure instanceof UnknownHostException
-            || failure instanceof SSLHandshakeException;
+        : isUnreachable(failure);
+  }
+
+  /** Returns whether no connection was made, so that no request can be the cause. */
+  static boolean isUnreachable(IOException failure) {
+    return failure instanceof ConnectException
+        || failure instanceof ConnectTimeoutException
+        || failure instanceof NoRouteToHostException
+        || failure instanceof UnknownHostException
+        || failure instanceof SSLHandshakeException;
   }
 
   /** Returns whether the server may have saved a request despite {@code failure}. */
@@ -31,7 +36,9 @@ final class HttpFailures {
             ? answer.getStatus() >= HttpStatus.SC_SERVER_ERROR
                 && answer.getStatus() != HttpStatus.SC_SERVICE_UNAVAILABLE
                 && answer.getStatus() != HttpStatus.SC_NETWORK_AUTHENTICATION_REQUIRED
-            : failure instanceof IOException networkError && !isOutage(networkError);
+            : failure instanceof IOException networkError
+                && !isOutage(networkError)
+                && !(failure instanceof PostSender.UnsendableException);
     return uncertain || Stream.of(failure.getSuppressed()).anyMatch(HttpFailures::mayHaveSucceeded);
   }
 }

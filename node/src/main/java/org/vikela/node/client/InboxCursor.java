@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,7 +27,8 @@ import org.vikela.runtime.store.DurableFiles;
 /**
  * The inbox entries that a reader has handled, optionally kept in a file. A wiped or restored
  * device reuses indexes, but never within an epoch, so the cursor has the highest index of each
- * epoch.
+ * epoch. A note can get a second entry, or its body after its entry was handled, so the cursor also
+ * has the handled notes, and the entries that lacked a body.
  */
 public final class InboxCursor {
   /** The epoch of a position that a user gave as an index alone. */
@@ -62,13 +64,16 @@ public final class InboxCursor {
       String deviceId,
       Position position,
       Map<Long, Long> indexesByEpoch,
-      MissingBodies missingBodies) {}
+      MissingBodies missingBodies,
+      HandledNotes handledNotes) {}
 
   private final @Nullable Path file;
   private final Map<Long, Long> indexesByEpoch = new LinkedHashMap<>();
   private JsonNode fileContent = MAPPER.missingNode();
   private CursorOwner owner = new CursorOwner(UUID.randomUUID().toString(), "", "");
   private MissingBodies missingBodies;
+  private HandledNotes handledNotes = new HandledNotes(Map.of());
+  private boolean lacksHandledNotes;
   private Position position;
   private boolean unsaved;
   private boolean deferred;
@@ -79,10 +84,12 @@ public final class InboxCursor {
     this.file = file;
     position = new Position(initialIndex, UNKNOWN_EPOCH);
     missingBodies = new MissingBodies(initialIndex, new TreeSet<>());
+    lacksHandledNotes = file != null;
     if (file != null && Files.exists(file)) {
       Stored stored = readFile(file);
       owner = new CursorOwner(stored.id, stored.programId, stored.deviceId);
       missingBodies = stored.missingBodies;
+      handledNotes = stored.handledNotes;
       position = stored.position;
       stored.indexesByEpoch.forEach((epoch, index) -> markHandled(new Position(index, epoch)));
     }
@@ -121,6 +128,15 @@ public final class InboxCursor {
     return file != null && owner.programId().isEmpty() && position.index > 0;
   }
 
+  /** Returns whether the file is new, or of a release that kept only indexes. */
+  boolean lacksHandledNotes() {
+    return lacksHandledNotes && position.index > 0;
+  }
+
+  HandledNotes getHandledNotes() {
+    return handledNotes;
+  }
+
   /**
    * Fails if the cursor has been used for another device or programme than that of {@code page}.
    */
@@ -130,6 +146,7 @@ public final class InboxCursor {
 
   void bindDevice(JsonNode page) {
     owner = requireDevice(page);
+    lacksHandledNotes = false;
   }
 
   boolean isHandled(Position entry) {
@@ -142,11 +159,11 @@ public final class InboxCursor {
   }
 
   void setBodyMissing(long index, boolean missing) {
-    if (missing) {
-      missingBodies.indexes.add(index);
-    } else {
-      missingBodies.indexes.remove(index);
-    }
+    unsaved |= missing ? missingBodies.indexes.add(index) : missingBodies.indexes.remove(index);
+  }
+
+  List<Long> listMissingBodies() {
+    return missingBodies.indexes.stream().sorted().toList();
   }
 
   /** Returns whether the handled note with {@code index} certainly had its body. */
@@ -187,7 +204,8 @@ public final class InboxCursor {
               owner.deviceId(),
               position,
               indexesByEpoch,
-              missingBodies);
+              missingBodies,
+              handledNotes);
       // The other fields of an earlier release's forwarder are needed for its migration.
       ObjectNode fields = fileContent instanceof ObjectNode read ? read : MAPPER.createObjectNode();
       fields.setAll(MAPPER.<ObjectNode>valueToTree(stored));
@@ -210,7 +228,8 @@ public final class InboxCursor {
           format1.group(3),
           new Position(index, incarnation == 0 ? UNKNOWN_EPOCH : incarnation),
           Map.of(incarnation, index),
-          new MissingBodies(index, new TreeSet<>()));
+          new MissingBodies(index, new TreeSet<>()),
+          handledNotes);
     }
     String problem =
         file
@@ -227,6 +246,7 @@ public final class InboxCursor {
       fields.putIfAbsent(
           "missing_bodies",
           MAPPER.valueToTree(new MissingBodies(fields.at("/position/index").asLong(), Set.of())));
+      lacksHandledNotes = fields.putIfAbsent("handled_notes", MAPPER.createObjectNode()) == null;
       return MAPPER
           .readerFor(Stored.class)
           .withFeatures(

@@ -1,16 +1,16 @@
 package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.hc.core5.http.HttpStatus;
 import org.vikela.core.kernel.Epochs;
 
 /**
  * Passes inbox entries to a handler in order, and moves a cursor after each. If a wipe or restore
  * has removed the cursor's position, the device lists its inbox from the start, and the reader
- * passes on the entries that the cursor lacks.
+ * passes on the entries that the cursor lacks. It passes on each note's body once.
  */
 public final class InboxReader {
   static final int PAGE_SIZE = 256;
@@ -26,8 +26,9 @@ public final class InboxReader {
     void onPoll() throws IOException;
   }
 
-  /** A listing, and the indexes of its entries that repeat a damaged or quarantined one. */
-  private record Page(JsonNode listing, Set<Long> repairIndexes) {}
+  private interface EntryFinder {
+    JsonNode findEntry(long index) throws IOException, InterruptedException;
+  }
 
   private final DeviceClient client;
   private final InboxCursor cursor;
@@ -43,10 +44,11 @@ public final class InboxReader {
   public void readAvailable() throws IOException, InterruptedException {
     cursor.bindDevice(readStart());
     cursor.writeFile();
+    readWithheldEntries(this::findEntry);
     JsonNode page;
     do {
       page = readPage(cursor.getPosition(), PAGE_SIZE, 0);
-      handlePage(findRepairs(page));
+      handlePage(page);
     } while (page.path("entries").size() == PAGE_SIZE);
   }
 
@@ -55,31 +57,45 @@ public final class InboxReader {
       throws IOException, InterruptedException {
     cursor.bindDevice(retrier.runUntilSuccess("reading the inbox", this::readStart));
     cursor.writeFile();
+    long checkNanos = System.nanoTime();
     while (!Thread.interrupted()) {
+      if (System.nanoTime() - checkNanos >= 0) {
+        readWithheldEntries(
+            index -> retrier.runUntilSuccess("reading the inbox", () -> findEntry(index)));
+        checkNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(LONG_POLL_SECONDS);
+      }
       handlePage(
           retrier.runUntilSuccess(
               "reading the inbox",
               () -> {
                 listener.onPoll();
-                return findRepairs(readPage(cursor.getPosition(), PAGE_SIZE, LONG_POLL_SECONDS));
+                return readPage(cursor.getPosition(), PAGE_SIZE, LONG_POLL_SECONDS);
               }));
     }
     throw new InterruptedException();
   }
 
-  /** Returns a page that names the device, after marking the entries that a new cursor skips. */
+  /** Returns a page that names the device, after completing a new or earlier cursor. */
   JsonNode readStart() throws IOException {
     JsonNode start = readPage(cursor.getPosition(), 1, 0);
     long skippedCount =
         cursor.lacksEarlierEpochs()
             ? Math.min(start.path("after").asLong(), start.path("last_index").asLong())
             : 0;
-    for (long index = 0; index < skippedCount; index += PAGE_SIZE) {
+    long endIndex = cursor.lacksHandledNotes() ? start.path("last_index").asLong() : skippedCount;
+    for (long index = 0; index < endIndex; index += PAGE_SIZE) {
       for (JsonNode entry :
           readPage(new InboxCursor.Position(index, InboxCursor.UNKNOWN_EPOCH), PAGE_SIZE, 0)
               .path("entries")) {
-        if (InboxCursor.Position.of(entry).index() <= skippedCount) {
-          cursor.markHandled(InboxCursor.Position.of(entry));
+        InboxCursor.Position position = InboxCursor.Position.of(entry);
+        if (position.index() <= skippedCount) {
+          cursor.markHandled(position);
+        }
+        if (cursor.isHandled(position)
+            && (cursor.wasBodyHandled(position.index())
+                ? isMessage(entry) || lacksBody(entry)
+                : cursor.isUntracked(position.index()) && isMessage(entry))) {
+          cursor.getHandledNotes().addNote(entry);
         }
       }
     }
@@ -104,56 +120,60 @@ public final class InboxReader {
     return page;
   }
 
-  private Page findRepairs(JsonNode listing) throws IOException {
-    Set<Long> repairIndexes = new HashSet<>();
-    for (JsonNode entry : listing.path("entries")) {
-      if (entry.has("accepted_from")
-          && entry.path("kind").asText().equals("message")
-          && lacksBody(entry.path("accepted_from").asLong())) {
-        repairIndexes.add(entry.path("index").asLong());
-      }
-    }
-    return new Page(listing, repairIndexes);
-  }
-
-  private boolean lacksBody(long index) throws IOException {
+  /** Returns a missing node if the inbox lacks {@code index}. */
+  private JsonNode findEntry(long index) throws IOException {
     try {
-      return lacksBody(client.getJson("/v1/inbox/" + index));
+      return client.getJson("/v1/inbox/" + index);
     } catch (ApiException e) {
       if (e.getStatus() != HttpStatus.SC_NOT_FOUND) {
         throw e;
       }
-      return false;
+      return MissingNode.getInstance();
     }
+  }
+
+  /** A device that was too full to record a listing does not append the released note again. */
+  private void readWithheldEntries(EntryFinder finder) throws IOException, InterruptedException {
+    try {
+      for (long index : cursor.listMissingBodies()) {
+        JsonNode entry = finder.findEntry(index);
+        if (isMessage(entry) && cursor.isHandled(InboxCursor.Position.of(entry))) {
+          handleNewEntry(entry);
+        } else if (!lacksBody(entry) || entry.has("accepted_as")) {
+          cursor.setBodyMissing(index, false);
+        }
+      }
+    } finally {
+      cursor.savePosition();
+    }
+  }
+
+  private static boolean isMessage(JsonNode entry) {
+    return entry.path("kind").asText().equals("message");
   }
 
   private static boolean lacksBody(JsonNode entry) {
     return Post.isDamaged(entry) || entry.path("kind").asText().equals("quarantined");
   }
 
-  /** The device appends a repaired or accepted note again, although this reader may have it. */
-  private void handleNewEntry(JsonNode entry, Set<Long> repairIndexes)
-      throws IOException, InterruptedException {
-    long index = entry.path("index").asLong();
-    long earlierIndex = entry.path("accepted_from").asLong();
-    boolean bodyHandled = earlierIndex != 0 && cursor.wasBodyHandled(earlierIndex);
-    if (!bodyHandled || !repairIndexes.contains(index)) {
+  /** A note that is accepted, repaired, retried or copied again gets another entry. */
+  private void handleNewEntry(JsonNode entry) throws IOException, InterruptedException {
+    boolean bodyHandled = cursor.getHandledNotes().containsNote(entry);
+    if (!bodyHandled || !isMessage(entry)) {
       handler.handleEntry(cursor.getOwner().addDeviceFields(entry));
     }
-    cursor.setBodyMissing(index, lacksBody(entry) && !bodyHandled);
-    if (entry.path("kind").asText().equals("message")) {
-      // After a restore, the earlier entry can get a second successor.
-      cursor.setBodyMissing(earlierIndex, false);
+    if (isMessage(entry)) {
+      cursor.getHandledNotes().addNote(entry);
     }
+    cursor.setBodyMissing(entry.path("index").asLong(), lacksBody(entry) && !bodyHandled);
   }
 
-  private void handlePage(Page fetched) throws IOException, InterruptedException {
-    JsonNode page = fetched.listing();
+  private void handlePage(JsonNode page) throws IOException, InterruptedException {
     try {
       for (JsonNode entry : page.path("entries")) {
         InboxCursor.Position position = InboxCursor.Position.of(entry);
         if (!cursor.isHandled(position)) {
-          handleNewEntry(entry, fetched.repairIndexes());
+          handleNewEntry(entry);
         }
         cursor.moveTo(position);
       }

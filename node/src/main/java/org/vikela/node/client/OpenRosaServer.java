@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +36,8 @@ import org.xml.sax.SAXException;
 public final class OpenRosaServer extends RecordsSystem {
   private static final String SUBMISSION_PATH = "submission";
   private static final Pattern MEDIA_TYPE = Pattern.compile("[\\w.+-]+/[\\w.+-]+");
+  private static final Set<Integer> VERSION_STATUSES =
+      Set.of(HttpStatus.SC_BAD_REQUEST, HttpStatus.SC_NOT_FOUND, HttpStatus.SC_CONFLICT);
 
   private boolean probed;
 
@@ -63,28 +66,24 @@ public final class OpenRosaServer extends RecordsSystem {
   }
 
   @Override
-  boolean sendRequest(Request request) throws IOException {
+  Acceptance sendRequest(Request request) throws IOException {
     List<AttachedFile> files = request.files();
     try {
-      postVersions(request, files);
-      return true;
+      return new Acceptance(true, postVersions(request, files), false);
     } catch (IOException e) {
       if (files.isEmpty()
           || request.post().type() == Post.Type.ATTACHMENT
           || HttpFailures.isOutage(e)
-          || (e instanceof ApiException answer
-              && !answer.isTransient()
-              && !answer.isContentRefused())) {
+          || (e instanceof ApiException answer && answer.isConfigurationRefused())) {
         throw e;
       }
       // A file that the server refuses must not keep the form from it.
       try {
-        postVersions(request, List.of());
+        return new Acceptance(false, postVersions(request, List.of()), false);
       } catch (IOException secondFailure) {
         secondFailure.addSuppressed(e);
         throw secondFailure;
       }
-      return false;
     }
   }
 
@@ -94,9 +93,9 @@ public final class OpenRosaServer extends RecordsSystem {
   @Override
   boolean isEntryRefused(JsonNode entry, ApiException refusal) throws IOException {
     return switch (refusal.getStatus()) {
-      case HttpStatus.SC_NOT_FOUND, HttpStatus.SC_METHOD_NOT_ALLOWED ->
+      case HttpStatus.SC_NOT_FOUND, HttpStatus.SC_METHOD_NOT_ALLOWED, HttpStatus.SC_GONE ->
           queryServer("HEAD", SUBMISSION_PATH).getStatus() == HttpStatus.SC_NO_CONTENT;
-      case HttpStatus.SC_UNAUTHORIZED, HttpStatus.SC_FORBIDDEN -> allowsOnlyOtherForms(entry);
+      case HttpStatus.SC_UNAUTHORIZED, HttpStatus.SC_FORBIDDEN -> isForbiddenAlone(entry, refusal);
       default -> refusal.isContentRefused();
     };
   }
@@ -148,23 +147,25 @@ public final class OpenRosaServer extends RecordsSystem {
 
   /**
    * A server refuses a correction of a version that it lacks: ODK Central with 404, and KoboToolbox
-   * with 400. The correction then replaces the latest version that the server has, or none.
+   * with 400. The correction then replaces the latest version that the server has, or none. After a
+   * 409, which an outdated version gets, it must not become a second submission.
+   *
+   * @return the deprecatedID that the server has accepted
    */
-  private void postVersions(Request request, List<AttachedFile> files) throws IOException {
+  private String postVersions(Request request, List<AttachedFile> files) throws IOException {
     JsonNode entry = request.post().entry();
-    Iterator<byte[]> documents =
-        SubmissionIds.listVariants(
-                decodeDocument(entry),
-                request.replacedEntries().stream().map(OpenRosaServer::decodeDocument).toList())
-            .iterator();
-    while (true) {
+    ApiException conflict = null;
+    for (Iterator<String> ids = request.deprecatedIds().iterator(); ; ) {
+      String id = ids.next();
+      if (id.isEmpty() && conflict != null) {
+        throw conflict;
+      }
       try {
-        postSubmission(entry, documents.next(), files);
-        return;
+        postSubmission(entry, SubmissionIds.replaceDeprecatedId(decodeDocument(entry), id), files);
+        return id;
       } catch (ApiException e) {
-        if (!documents.hasNext()
-            || (e.getStatus() != HttpStatus.SC_NOT_FOUND
-                && e.getStatus() != HttpStatus.SC_BAD_REQUEST)) {
+        conflict = e.getStatus() == HttpStatus.SC_CONFLICT ? e : conflict;
+        if (!ids.hasNext() || !VERSION_STATUSES.contains(e.getStatus())) {
           throw e;
         }
       }
@@ -192,10 +193,7 @@ public final class OpenRosaServer extends RecordsSystem {
     answer.requireSuccess();
     if (answer.getStatus() != HttpStatus.SC_CREATED
         && answer.getStatus() != HttpStatus.SC_ACCEPTED) {
-      throw new ApiException(
-          HttpStatus.SC_NETWORK_AUTHENTICATION_REQUIRED,
-          answer.describeStatus()
-              + ", expected 201 or 202; check the URL, and whether the network needs a login");
+      throw ApiException.createInterception(answer.describeStatus());
     }
     probed = true;
   }
@@ -207,8 +205,8 @@ public final class OpenRosaServer extends RecordsSystem {
         mediaType.lookingAt()
             ? ContentType.create(mediaType.group())
             : ContentType.APPLICATION_OCTET_STREAM;
-    return FormBodyPartBuilder.create(
-            file.name(), new ByteArrayBody(file.content(), type, file.name()))
+    // The builder refuses a blank name, and does not use this one.
+    return FormBodyPartBuilder.create("file", new ByteArrayBody(file.content(), type, file.name()))
         .addField(
             "Content-Disposition",
             "form-data",
@@ -218,16 +216,24 @@ public final class OpenRosaServer extends RecordsSystem {
         .build();
   }
 
-  /** A list proves the credentials even if it is empty, as ODK Central omits closing forms. */
-  private boolean allowsOnlyOtherForms(JsonNode entry) throws IOException {
+  /**
+   * A list proves the credentials even if it is empty, as ODK Central omits closing forms. An
+   * account may add submissions of a listed form, but not edit them.
+   */
+  private boolean isForbiddenAlone(JsonNode entry, ApiException refusal) throws IOException {
+    boolean isForbiddenEdit =
+        refusal.getStatus() == HttpStatus.SC_FORBIDDEN
+            && !(SubmissionIds.getDeprecatedId(decodeDocument(entry)).isEmpty()
+                && Post.listReplacedIds(entry).isEmpty());
     ServerAnswer answer = queryServer("GET", "formList");
     try {
       String formId = Xml.parseRoot(decodeDocument(entry)).getAttribute("id");
       Element list = Xml.parseRoot(answer.body());
       return answer.getStatus() == HttpStatus.SC_OK
           && "xforms".equals(list.getLocalName())
-          && Xml.listDescendants(list, "formID").stream()
-              .noneMatch(id -> id.getTextContent().strip().equals(formId));
+          && (isForbiddenEdit
+              || Xml.listDescendants(list, "formID").stream()
+                  .noneMatch(id -> id.getTextContent().strip().equals(formId)));
     } catch (SAXException notAFormList) {
       return false;
     }
@@ -252,7 +258,7 @@ public final class OpenRosaServer extends RecordsSystem {
         .setHeader("Date", DateUtils.formatStandardDate(Instant.now()));
   }
 
-  private static byte[] decodeDocument(JsonNode entry) {
+  static byte[] decodeDocument(JsonNode entry) {
     return Base64.getDecoder().decode(entry.path("body_base64").asText(""));
   }
 }

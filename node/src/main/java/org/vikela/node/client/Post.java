@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.vikela.core.identity.Hashes;
 import org.vikela.runtime.http.Json;
 
@@ -67,9 +68,17 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
     return create(Type.DELETED_RETRACTION, entry, header, "deleted");
   }
 
-  /** Returns the notice that links {@code entry} to the note that its {@code field} names. */
-  static Post ofLink(JsonNode entry, String kind, String field) {
-    String messageId = entry.path(field).asText();
+  /** Returns the ids of the earlier versions of {@code entry}, latest first. */
+  static List<String> listReplacedIds(JsonNode entry) {
+    return Stream.concat(entry.path("replaces").valueStream(), Stream.of(entry.path("corrects")))
+        .filter(JsonNode::isTextual)
+        .map(JsonNode::asText)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the notice that links {@code entry} to the note with {@code messageId}. */
+  static Post ofLink(JsonNode entry, String kind, String field, String messageId) {
     return create(Type.NOTICE, entry, createNotice(entry, kind).put(field, messageId), messageId);
   }
 
@@ -77,12 +86,20 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
   static Post ofDecision(JsonNode entry, long number) {
     String id =
         entry.path(entry.has("retracted_by") ? "retracted_by" : "rejected_retraction").asText();
+    return createDecision(entry, entry.path("message_id").asText(), id, number);
+  }
+
+  /** Returns the notice that stands for the retraction in {@code entry} while that waits. */
+  static Post ofEarlyRetraction(JsonNode entry) {
+    return createDecision(
+        entry, entry.path("retracts").asText(), entry.path("message_id").asText(), 1);
+  }
+
+  /** Returns the notice of a decision about the quarantined {@code entry}. An odd one accepts. */
+  static Post ofNoteDecision(JsonNode entry, long number) {
     ObjectNode header =
-        createNotice(entry, "retraction_decision")
-            .put("retraction_id", id)
-            .put("accepted", number % 2 == 1)
-            .put("number", number);
-    return create(Type.NOTICE, entry, header, id, Long.toString(number));
+        createNotice(entry, "note_decision").put("accepted", number % 2 == 1).put("number", number);
+    return create(Type.NOTICE, entry, header, Long.toString(number));
   }
 
   static Post ofFormWithdrawal(JsonNode entry) {
@@ -111,6 +128,17 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
     ObjectNode selected = Json.createObject();
     names.stream().filter(source::has).forEach(name -> selected.set(name, source.get(name)));
     return selected;
+  }
+
+  private static Post createDecision(
+      JsonNode entry, String messageId, String retractionId, long number) {
+    ObjectNode header =
+        createHeader(entry, "retraction_decision")
+            .put("message_id", messageId)
+            .put("retraction_id", retractionId)
+            .put("accepted", number % 2 == 1)
+            .put("number", number);
+    return create(Type.NOTICE, entry, header, retractionId, Long.toString(number));
   }
 
   private static ObjectNode createHeader(JsonNode entry, String kind) {

@@ -1,20 +1,26 @@
 package org.vikela.node.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.hc.core5.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.client.Ledger.Row;
 import org.vikela.node.client.Ledger.Status;
+import org.vikela.node.client.Ledger.Version;
+import org.vikela.node.client.RecordsSystem.Acceptance;
 import org.vikela.node.client.RecordsSystem.AttachedFile;
 import org.vikela.node.client.RecordsSystem.Request;
 
 /**
  * Makes one attempt of a post, and records its outcome in the ledger. A post that keeps failing
  * counts as refused only if the system has accepted another note both before and after its last
- * attempts, or if its entry is set aside already.
+ * attempts. A status that may blame the credentials counts as refused if a repeat succeeds.
  */
 final class PostSender {
   /** A 409 may only mean that another member is posting the same entry at this moment. */
@@ -22,8 +28,21 @@ final class PostSender {
 
   private static final int FAILURES_AFTER_ACCEPTANCE = 6;
 
+  /** An outage may end just before one repeat, but then the post succeeds before the next. */
+  private static final int ACCEPTED_REPEATS = 2;
+
+  /** Between these, another sender's note can show that the URL and the credentials are right. */
+  private static final int UNEXPLAINED_ATTEMPTS = 3;
+
   /** A failure. Unless it is a {@code refusal}, the post is to be attempted again. */
   record Failure(IOException cause, boolean refusal) {}
+
+  /** A request could not be built from its entry. */
+  static final class UnsendableException extends IOException {
+    UnsendableException(RuntimeException cause) {
+      super(cause.toString(), cause);
+    }
+  }
 
   /** The failures of a post since the last outage. */
   private static final class Streak {
@@ -43,6 +62,7 @@ final class PostSender {
   private final Map<String, Streak> streaks = new HashMap<>();
   private @Nullable Request lastAccepted;
   private long acceptedCount;
+  private int unexplainedCount;
 
   PostSender(DeviceInbox inbox, RecordsSystem system, Ledger ledger) {
     this.inbox = inbox;
@@ -73,7 +93,7 @@ final class PostSender {
             post,
             attempt.localFields(),
             files,
-            submissions ? inbox.listReplacedEntries(post.entry()) : List.of());
+            submissions ? listDeprecatedIds(post.entry()) : List.of());
     try {
       system.negotiateAuthentication();
     } catch (IOException e) {
@@ -81,32 +101,93 @@ final class PostSender {
     }
     // The process may end before the answer.
     ledger.putRow(attempt);
+    recordVersion(post, null);
     ledger.syncFile();
-    boolean filesSent;
+    Acceptance acceptance;
     try {
-      filesSent = system.sendRequest(request);
+      acceptance = sendRequest(request);
     } catch (IOException e) {
       ledger.putRow(earlier.withAttempt(post, HttpFailures.mayHaveSucceeded(e)));
       return recordFailure(post, earlier, e);
     }
+    if (!acceptance.isHtmlPage()) {
+      ledger.recordAnswerWithoutHtml();
+    }
+    recordVersion(post, acceptance.deprecatedId());
     ledger.putStatus(post, Status.ACCEPTED);
-    for (AttachedFile file : filesSent ? files : List.<AttachedFile>of()) {
+    for (AttachedFile file : acceptance.hasFiles() ? files : List.<AttachedFile>of()) {
       ledger.putStatus(Post.ofAttachment(post.entry(), file.name()), Status.ACCEPTED);
     }
     streaks.remove(post.key());
     if (post.type() == Post.Type.ENTRY) {
-      lastAccepted = request;
+      lastAccepted =
+          new Request(post, request.localFields(), List.of(), List.of(acceptance.deprecatedId()));
       acceptedCount++;
     }
     return null;
   }
 
+  /** A system that has accepted posts without an HTML page is not the source of one. */
+  private Acceptance sendRequest(Request request) throws IOException {
+    Acceptance acceptance;
+    try {
+      acceptance = system.sendRequest(request);
+    } catch (RuntimeException e) {
+      throw new UnsendableException(e);
+    }
+    if (acceptance.isHtmlPage() && ledger.answersWithoutHtml()) {
+      throw ApiException.createInterception("the server's answer has changed to an HTML page");
+    }
+    return acceptance;
+  }
+
+  /**
+   * A late file must have the XML that the server accepted. Any other post tries the submission's
+   * own deprecatedID, those of its earlier versions, and none.
+   */
+  private List<String> listDeprecatedIds(JsonNode entry) throws IOException, InterruptedException {
+    Version own = ledger.findVersion(entry, entry.path("message_id").asText());
+    if (own != null && own.deprecatedId() != null) {
+      return List.of(own.deprecatedId());
+    }
+    byte[] document = OpenRosaServer.decodeDocument(entry);
+    Set<String> ids = new LinkedHashSet<>(List.of(SubmissionIds.getDeprecatedId(document)));
+    for (String messageId : Post.listReplacedIds(entry)) {
+      Version sent = ledger.findVersion(entry, messageId);
+      byte[] earlier =
+          inbox
+              .findNoteOrTombstone(messageId)
+              .filter(found -> found.path("sender").equals(entry.path("sender")))
+              .map(OpenRosaServer::decodeDocument)
+              .orElse(new byte[0]);
+      ids.add(sent == null ? SubmissionIds.getInstanceId(earlier) : sent.instanceId());
+      ids.add(SubmissionIds.getDeprecatedId(earlier));
+    }
+    ids.removeAll(List.of("", SubmissionIds.getInstanceId(document)));
+    ids.add("");
+    return List.copyOf(ids);
+  }
+
+  private void recordVersion(Post post, @Nullable String deprecatedId) throws IOException {
+    if (!system.takesOnlySubmissions() || post.type() != Post.Type.ENTRY) {
+      return;
+    }
+    JsonNode entry = post.entry();
+    String messageId = entry.path("message_id").asText();
+    if (deprecatedId != null || ledger.findVersion(entry, messageId) == null) {
+      String instanceId = SubmissionIds.getInstanceId(OpenRosaServer.decodeDocument(entry));
+      ledger.putVersion(new Version(Version.createKey(entry, messageId), instanceId, deprecatedId));
+    }
+  }
+
   private Failure recordFailure(Post post, Row earlier, IOException cause) throws IOException {
     boolean refusal;
     try {
-      // A refused notice gets single attempts, so that it never keeps the command from ending.
+      // A notice that was refused, or whose note is set aside, never keeps the command from ending.
       refusal =
-          isRefusal(post, cause) || (earlier.status() == Status.REFUSED && !post.setsEntryAside());
+          isRefusal(post, cause)
+              || (earlier.status() == Status.REFUSED && !post.setsEntryAside())
+              || (post.type() == Post.Type.NOTICE && post.entry().has("set_aside"));
     } catch (IOException e) {
       if (e instanceof ApiException answer && !answer.isTransient()) {
         throw new IOException(
@@ -123,7 +204,9 @@ final class PostSender {
   }
 
   private boolean isRefusal(Post post, IOException cause) throws IOException {
-    if (HttpFailures.isOutage(cause)) {
+    if (cause instanceof UnsendableException) {
+      return true;
+    } else if (HttpFailures.isOutage(cause)) {
       streaks.remove(post.key());
       return false;
     }
@@ -131,28 +214,38 @@ final class PostSender {
     if (!(cause instanceof ApiException answer) || answer.isTransient()) {
       if (acceptedCount > streak.firstAcceptedCount
           && ++streak.countAfterAcceptance >= FAILURES_AFTER_ACCEPTANCE) {
-        streak.acceptedRepeatCount = repeatLastAccepted() ? streak.acceptedRepeatCount + 1 : 0;
+        streak.acceptedRepeatCount =
+            repeatLastAccepted() == null ? streak.acceptedRepeatCount + 1 : 0;
       }
-      // An outage may end just before one repeat, but then the post succeeds before the next.
-      return streak.acceptedRepeatCount == 2 || post.entry().has("set_aside");
+      return streak.acceptedRepeatCount == ACCEPTED_REPEATS;
     } else if (answer.getStatus() == HttpStatus.SC_CONFLICT
         && ++streak.conflictCount < CONFLICT_ATTEMPTS) {
       return false;
-    } else if (!system.isEntryRefused(post.entry(), answer)) {
+    } else if (system.isEntryRefused(post.entry(), answer)) {
+      return true;
+    } else if (answer.isConfigurationRefused()) {
       throw answer;
+    } else if (lastAccepted == null) {
+      if (post.type() != Post.Type.NOTICE && ++unexplainedCount >= UNEXPLAINED_ATTEMPTS) {
+        throw answer;
+      }
+      return post.type() == Post.Type.NOTICE;
     }
-    return true;
+    IOException failure = repeatLastAccepted();
+    if (failure != null && !(failure instanceof ApiException other && other.isContentRefused())) {
+      streak.acceptedRepeatCount = 0;
+      throw failure;
+    }
+    return ++streak.acceptedRepeatCount >= ACCEPTED_REPEATS;
   }
 
-  /** Returns whether the system still accepts the last accepted note. */
-  private boolean repeatLastAccepted() {
+  /** Returns null if the system still accepts the last accepted note, which must exist. */
+  private @Nullable IOException repeatLastAccepted() {
     try {
-      if (lastAccepted != null) {
-        system.sendRequest(lastAccepted);
-      }
-      return lastAccepted != null;
+      sendRequest(Objects.requireNonNull(lastAccepted));
+      return null;
     } catch (IOException e) {
-      return false;
+      return e;
     }
   }
 }

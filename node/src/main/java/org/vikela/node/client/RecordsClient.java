@@ -80,11 +80,13 @@ public final class RecordsClient implements Closeable {
   }
 
   /** Throws an {@link ApiException} unless the answer has a 2xx status. */
-  void postJson(JsonNode body, String idempotencyKey) throws IOException {
+  ServerAnswer postJson(JsonNode body, String idempotencyKey) throws IOException {
     HttpPost request = new HttpPost(url.uri());
     request.setHeader("Idempotency-Key", idempotencyKey);
     request.setEntity(new ByteArrayEntity(Json.encode(body), ContentType.create(Json.MEDIA_TYPE)));
-    executeRequest(request).requireSuccess();
+    ServerAnswer answer = executeRequest(request);
+    answer.requireSuccess();
+    return answer;
   }
 
   URI getUri() {

@@ -20,13 +20,22 @@ public abstract sealed class RecordsSystem implements Closeable permits OpenRosa
    *
    * @param localFields the {@link Webhook#selectLocalFields} of its first attempt
    * @param files the file of an attachment's post, or those that a submission takes along
-   * @param replacedEntries the submissions that this one corrects, latest first
+   * @param deprecatedIds the values to try for a submission's deprecatedID, with "" for none
    */
   record Request(
       Post post,
       @Nullable ObjectNode localFields,
       List<AttachedFile> files,
-      List<JsonNode> replacedEntries) {}
+      List<String> deprecatedIds) {}
+
+  /**
+   * A successful answer.
+   *
+   * @param hasFiles whether the server has got the request's files too
+   * @param deprecatedId the one with which a submission was accepted, or ""
+   * @param isHtmlPage whether the answer may be that of a proxy in front of the server
+   */
+  record Acceptance(boolean hasFiles, String deprecatedId, boolean isHtmlPage) {}
 
   final RecordsClient client;
 
@@ -40,12 +49,11 @@ public abstract sealed class RecordsSystem implements Closeable permits OpenRosa
   /** Learns the authentication scheme, and saves nothing. Must precede {@link #sendRequest}. */
   abstract void negotiateAuthentication() throws IOException;
 
-  /** Sends {@code request}, and returns whether the server has got its files too. */
-  abstract boolean sendRequest(Request request) throws IOException;
+  abstract Acceptance sendRequest(Request request) throws IOException;
 
   /**
-   * Returns whether a {@code refusal} that is not transient concerns {@code entry} alone, and not
-   * the URL or the credentials.
+   * Returns whether a {@code refusal} that is not transient is known to concern {@code entry}
+   * alone, and not the URL or the credentials.
    */
   abstract boolean isEntryRefused(JsonNode entry, ApiException refusal) throws IOException;
 

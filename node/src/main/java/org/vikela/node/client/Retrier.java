@@ -2,6 +2,8 @@ package org.vikela.node.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Repeats an operation after network errors and transient statuses, with exponential backoff. */
@@ -44,11 +46,16 @@ public record Retrier(Duration firstDelay, Consumer<String> log) {
 
   /** Returns the delay after {@code failure}, which follows {@code retryCount} other failures. */
   Duration computeDelay(int retryCount, IOException failure) {
-    long backoffMillis =
-        (long) Math.min(MAX_DELAY_MILLIS, Math.scalb((double) firstDelay.toMillis(), retryCount));
-    long requestedMillis =
-        failure instanceof ApiException busy ? busy.getRetryDelay().toMillis() : 0;
+    return Collections.max(List.of(computeBackoff(retryCount), getRequestedDelay(failure)));
+  }
+
+  Duration computeBackoff(int retryCount) {
     return Duration.ofMillis(
-        Math.max(backoffMillis, Math.min(MAX_REQUESTED_DELAY_MILLIS, requestedMillis)));
+        (long) Math.min(MAX_DELAY_MILLIS, Math.scalb((double) firstDelay.toMillis(), retryCount)));
+  }
+
+  static Duration getRequestedDelay(IOException failure) {
+    long millis = failure instanceof ApiException busy ? busy.getRetryDelay().toMillis() : 0;
+    return Duration.ofMillis(Math.max(0, Math.min(MAX_REQUESTED_DELAY_MILLIS, millis)));
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -24,6 +25,12 @@ import org.xml.sax.SAXException;
 record ServerAnswer(HttpHost host, HttpResponse response, ContentType contentType, byte[] body) {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int MAX_REASON_CODE_POINTS = 300;
+  private static final Pattern PAGE_ELEMENT =
+      Pattern.compile("(?i)<(!doctype html|html|head|body|meta|script|form)[\\s>]");
+
+  /** The means by which a page takes a login, or leads to one that does. */
+  private static final Pattern LOGIN_ELEMENT =
+      Pattern.compile("(?i)<(form|input|script|i?frame|a)[\\s>]|http-equiv\\W{1,4}refresh");
 
   static ServerAnswer readResponse(HttpHost host, ClassicHttpResponse response) throws IOException {
     HttpEntity entity = response.getEntity();
@@ -50,10 +57,26 @@ record ServerAnswer(HttpHost host, HttpResponse response, ContentType contentTyp
     }
   }
 
+  /** Many frameworks label any text as HTML, and no portal answers with 201 or 202. */
+  boolean isHtmlPage() {
+    String text = decodeBody().replace("\ufeff", "").strip();
+    return getStatus() != HttpStatus.SC_CREATED
+        && getStatus() != HttpStatus.SC_ACCEPTED
+        && text.startsWith("<")
+        && PAGE_ELEMENT.matcher(text).find();
+  }
+
+  boolean isLoginPage() {
+    return isHtmlPage() && LOGIN_ELEMENT.matcher(decodeBody()).find();
+  }
+
+  private String decodeBody() {
+    return new String(body, Objects.requireNonNullElse(contentType.getCharset(), UTF_8));
+  }
+
   /** Returns the body's explanation as one short line. */
   private String extractReason() {
-    String text = new String(body, Objects.requireNonNullElse(contentType.getCharset(), UTF_8));
-    String line = extractMessage(text).replaceAll("[\\s\\p{Cc}]+", " ").strip();
+    String line = extractMessage(decodeBody()).replaceAll("[\\s\\p{Cc}]+", " ").strip();
     int[] codePoints = line.codePoints().limit(MAX_REASON_CODE_POINTS).toArray();
     return new String(codePoints, 0, codePoints.length);
   }

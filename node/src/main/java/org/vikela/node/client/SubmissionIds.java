@@ -1,11 +1,7 @@
 package org.vikela.node.client;
 
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import javax.xml.transform.TransformerException;
 import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
@@ -25,30 +21,43 @@ final class SubmissionIds {
     return findId(document, INSTANCE_ID).isPresent();
   }
 
+  static String getInstanceId(byte[] document) {
+    return getText(findId(document, INSTANCE_ID));
+  }
+
+  /** Returns "" if {@code document} has none. */
+  static String getDeprecatedId(byte[] document) {
+    return getText(findId(document, DEPRECATED_ID));
+  }
+
   /**
-   * Returns {@code document}. If it has a deprecatedID, there follow a variant for each older id in
-   * {@code replacedDocuments}, and one without a deprecatedID. Equal arguments give equal bytes.
+   * Returns {@code document} with {@code deprecatedId}, or without one if that is empty. Equal
+   * arguments give equal bytes, and a document that needs no change keeps its own.
    */
-  static List<byte[]> listVariants(byte[] document, List<byte[]> replacedDocuments) {
-    List<byte[]> variants = new ArrayList<>(List.of(document));
-    Element element = findId(document, DEPRECATED_ID).orElse(null);
-    if (element == null) {
-      return variants;
+  static byte[] replaceDeprecatedId(byte[] document, String deprecatedId) {
+    Optional<Element> existing = findId(document, DEPRECATED_ID);
+    if (getText(existing).equals(deprecatedId)) {
+      return document;
     }
-    Set<String> olderIds = new LinkedHashSet<>();
-    for (byte[] replaced : replacedDocuments) {
-      for (String name : List.of(INSTANCE_ID, DEPRECATED_ID)) {
-        findId(replaced, name).ifPresent(id -> olderIds.add(id.getTextContent().strip()));
-      }
+    Element element = existing.orElseGet(() -> addDeprecatedId(document));
+    element.setTextContent(deprecatedId);
+    if (deprecatedId.isEmpty()) {
+      element.getParentNode().removeChild(element);
     }
-    olderIds.removeAll(List.of("", element.getTextContent().strip()));
-    for (String id : olderIds) {
-      element.setTextContent(id);
-      variants.add(encodeDocument(element));
-    }
-    element.getParentNode().removeChild(element);
-    variants.add(encodeDocument(element));
-    return variants;
+    return encodeDocument(element);
+  }
+
+  private static Element addDeprecatedId(byte[] document) {
+    Element instanceId = findId(document, INSTANCE_ID).orElseThrow();
+    String name = instanceId.getTagName().replace(INSTANCE_ID, DEPRECATED_ID);
+    Element element =
+        instanceId.getOwnerDocument().createElementNS(instanceId.getNamespaceURI(), name);
+    instanceId.getParentNode().insertBefore(element, instanceId.getNextSibling());
+    return element;
+  }
+
+  private static String getText(Optional<Element> id) {
+    return id.map(element -> element.getTextContent().strip()).orElse("");
   }
 
   private static Optional<Element> findId(byte[] document, String name) {

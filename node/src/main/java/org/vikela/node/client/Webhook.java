@@ -86,14 +86,17 @@ public final class Webhook extends RecordsSystem {
   void negotiateAuthentication() {}
 
   @Override
-  boolean sendRequest(Request request) throws IOException {
+  Acceptance sendRequest(Request request) throws IOException {
     Post post = request.post();
     ObjectNode payload = post.type() == Post.Type.ENTRY ? encodeEntry(request) : post.header();
     for (AttachedFile file : request.files()) {
       payload.put("content_type", file.contentType()).put("body_base64", file.content());
     }
-    client.postJson(payload, post.key());
-    return true;
+    ServerAnswer answer = client.postJson(payload, post.key());
+    if (answer.isLoginPage()) {
+      throw ApiException.createInterception(answer.describeStatus() + " and a login page");
+    }
+    return new Acceptance(true, "", answer.isHtmlPage());
   }
 
   @Override

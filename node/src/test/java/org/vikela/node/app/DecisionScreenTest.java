@@ -144,7 +144,7 @@ class DecisionScreenTest {
 
     browser.clickElement(".skip");
 
-    clinic.waitForValue("/v1/inbox/1", "/set_aside/reason", "HTTP 500");
+    clinic.waitForValue("/v1/inbox/1", "/set_aside/reason", "Skipped after HTTP 500");
   }
 
   @Test

@@ -89,6 +89,6 @@ class OriginWarningTest {
 
   private DuePosts computeDuePosts() throws IOException {
     DuePosts.recordRetraction(entry, ledger);
-    return DuePosts.compute(entry, true, Set.of(), ledger::getRow);
+    return DuePosts.compute(entry, true, Set.of(), ledger);
   }
 }

@@ -27,7 +27,7 @@ public final class DurableFiles {
   private static final String TEMPORARY_PREFIX = ".vikela";
 
   /** Produces the content of a file. */
-  interface ContentWriter {
+  public interface ContentWriter {
     void writeTo(OutputStream output) throws IOException;
   }
 
@@ -42,7 +42,8 @@ public final class DurableFiles {
     replaceFile(target, output -> Files.copy(source, output));
   }
 
-  static void replaceFile(Path file, ContentWriter content) throws IOException {
+  /** As {@link #writeAtomically}, for content that need not fit in memory. */
+  public static void replaceFile(Path file, ContentWriter content) throws IOException {
     Path directory = getParent(file);
     Path temporaryFile = Files.createTempFile(directory, TEMPORARY_PREFIX, ".tmp");
     try {

@@ -28,6 +28,8 @@ public record InboxMarks(
    * @param failingReason empty to remove the mark, as {@code forwarded} or {@code setAsideReason}
    *     do
    * @param possiblyForwarded true to set that mark, which is never cleared
+   * @param handled true if a program has passed on the note's text, which a later revocation then
+   *     does not quarantine
    */
   public record Update(
       @Nullable Boolean read,
@@ -35,13 +37,14 @@ public record InboxMarks(
       @Nullable Boolean forwarded,
       @Nullable String setAsideReason,
       @Nullable String failingReason,
-      boolean possiblyForwarded) {
+      boolean possiblyForwarded,
+      boolean handled) {
     public Update(
         @Nullable Boolean read,
         @Nullable Boolean answered,
         @Nullable Boolean forwarded,
         @Nullable String setAsideReason) {
-      this(read, answered, forwarded, setAsideReason, null, false);
+      this(read, answered, forwarded, setAsideReason, null, false, false);
     }
 
     /** Returns this update without the values that state that someone has the note. */
@@ -52,6 +55,7 @@ public record InboxMarks(
           omitIfTrue(forwarded),
           setAsideReason,
           failingReason,
+          false,
           false);
     }
 

@@ -180,7 +180,8 @@ public final class Forwarders implements SharedItems {
 
   /** Returns whether a forwarder of any member still needs {@code entry}, at {@code index} here. */
   boolean isAwaited(InboxRecord entry, long index) {
-    if (positions.values().stream().anyMatch(position -> position < index)) {
+    if (positions.values().stream().anyMatch(position -> position < index)
+        || isReleasedLate(entry)) {
       return true;
     }
     int destination = entry.stream().destination();
@@ -191,6 +192,23 @@ public final class Forwarders implements SharedItems {
             .filter(stated -> isInScope(stated.scope, entry))
             .anyMatch(
                 stated -> stated.scope == encodeScope(destination, false) || !isSkippedXml(entry));
+  }
+
+  /**
+   * A forwarder's position passes the notes that it withholds, and a decision about a revoked
+   * handset's note can make one valid in place. Only the mark shows that such a note is finished.
+   */
+  private boolean isReleasedLate(InboxRecord entry) {
+    if (!entry.isNote()
+        || !resolver.isSuspect(entry.stream())
+        || resolver.isQuarantined(entry)
+        || isForwardedBy(entry.facts(), membership.getOwnIndexes())) {
+      return false;
+    }
+    return memberScopes.stream()
+        .filter(stated -> stated.memberIndex == membership.getSelf().index())
+        .filter(stated -> isInScope(stated.scope, entry))
+        .anyMatch(stated -> stated.scope % 2 == 0 || !isSkippedXml(entry));
   }
 
   /** Returns whether a forwarder of this device takes {@code entry}, and has not marked it. */

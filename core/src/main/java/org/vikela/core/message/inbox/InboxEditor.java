@@ -354,7 +354,10 @@ public final class InboxEditor {
       facts = facts.withVersion(Fact.FORWARDED_BY, membership.getSelf().index(), 1);
     }
     boolean handled =
-        forwarded || Boolean.TRUE.equals(update.read()) || Boolean.TRUE.equals(update.answered());
+        forwarded
+            || update.handled()
+            || Boolean.TRUE.equals(update.read())
+            || Boolean.TRUE.equals(update.answered());
     return handled && record.isNote() && !resolver.isQuarantined(record)
         ? facts.with(Fact.HANDLED)
         : facts;

@@ -87,7 +87,13 @@ final class InboxHandlers {
     long index = parseIndex(request);
     Fields body =
         request.parseJsonBody(
-            "read", "answered", "forwarded", "possibly_forwarded", "set_aside", "failing");
+            "read",
+            "answered",
+            "forwarded",
+            "possibly_forwarded",
+            "set_aside",
+            "failing",
+            "handled");
     InboxMarks.Update update =
         new InboxMarks.Update(
             body.findBoolean("read").orElse(null),
@@ -95,7 +101,8 @@ final class InboxHandlers {
             body.findBoolean("forwarded").orElse(null),
             parseReason(body, "set_aside"),
             parseReason(body, "failing"),
-            body.getFlag("possibly_forwarded"));
+            body.getFlag("possibly_forwarded"),
+            body.getFlag("handled"));
     Long expectedMessageId = parseExpectedMessageId(request);
     boolean sawGap = request.parseQuery().getFlag("gap");
     DeviceAccess device =

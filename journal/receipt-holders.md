@@ -1,5 +1,7 @@
 # Receipts name their holder
 
+[Coverage](receipt-coverage.md) has since replaced the ten-day window, and confirmed notes warn too.
+
 **Problem.** A first receipt said only that some member had a note. The sender guessed which losses concerned it from
 time: the age of a fence, the date of a revocation, or when it learned a new key. Late news of a removal warned of nothing,
 and the wipe of a device that joined later warned of notes that it never had. One fix of the second hid a real loss

@@ -4,6 +4,7 @@ from itertools import pairwise
 from math import inf
 
 from ..recorder.topology import LINKS
+from .loss_warnings import lacks_due_warning
 from .record import get_attachment_state, may_have_expired
 
 # Two linked members with no fault for this long have copied each other's notes.
@@ -106,7 +107,10 @@ def has_lost_all_entries(record, note):
 
 
 def find_unreplicated_notes(record):
-    """All members have each note in the same state, if one has it or it is confirmed."""
+    """All members have each note in the same state, if one has it or it is confirmed.
+
+    A confirmed note may be on no member only if its holders are lost and its sender is warned.
+    """
     members = record.list_receivers(record.facility, is_final=True)
     for note in record.notes.values():
         if note.first["destination"] == record.facility:
@@ -115,7 +119,8 @@ def find_unreplicated_notes(record):
             states = {summarize_state(entry.get_item()) for entry in entries}
             is_replicated = len(entries) == len(members) and len(states) == 1
             if (entries or note.list_versions(replication="confirmed")) and not is_replicated:
-                if entries or not has_lost_all_entries(record, note):
+                is_reported = not lacks_due_warning(record, note)
+                if entries or not (is_reported and has_lost_all_entries(record, note)):
                     yield note, states, record.list_showings(note)
 
 
@@ -155,7 +160,7 @@ def may_stay_pending(record, note, entry, name):
     # Both disks of a second receipt are lost. Another rule checks that they had the attachment.
     for version in note.list_versions(replication="confirmed"):
         if get_attachment_state(version.item, name) == "delivered":
-            return has_lost_all_holders(record, note, name)
+            return has_lost_all_holders(record, note, name) and not lacks_due_warning(record, note)
     if may_have_expired(note, record.events["poll"][-1]["end"]):
         is_shared = note.first["destination"] == record.facility
         return is_shared and may_wait_past_expiry(note, entry)

@@ -7,6 +7,7 @@ from .erasure import list_deletions
 from .gateways import list_radio_notes
 from .hubs import list_billed_traffic
 from .progress import has_lost_all_entries
+from .revocation import list_final_notes
 from .referrals import index_statements
 
 STATUS_FIELDS = "disputed_by rejected_retraction corrected_by accepted_from loss_suspected".split()
@@ -46,10 +47,15 @@ def compute_statistics(record):
         statements = index_statements(note.get_item()).values()
         counts["sender has relayed statement"] += sum("stated_at" in s for s in statements)
     disks = record.events["snapshot"][-1]["disks"]
+    held_ids = {message_id for _, message_id in list_final_notes(record)}
     for note in record.notes.values():
         counts["notes to the facility"] += note.first["destination"] == record.facility
         if note.list_versions(replication="confirmed"):
             counts["confirmed notes lost with all holders"] += has_lost_all_entries(record, note)
+        item = note.get_item()
+        if item.get("state") == "delivered":
+            warning = "warned" if item.get("loss_suspected") else "not warned"
+            counts[f"{'held' if item['message_id'] in held_ids else 'lost'} notes {warning}"] += 1
         # Content that is still listed measures the sensitivity of the erasure scan.
         for call in record.list_send_calls(note)[:1] if "digest" in note.get_item() else []:
             for part in [call["request"], *call["request"].get("attachments", [])]:

@@ -118,14 +118,20 @@ def receive_late_attachment_receipt(sample, replication):
     )
 
 
-@check_rule(progress.find_pending_attachments, ["m1", "m2"], ["m1"], [])
-def lose_confirmed_attachment(sample, wiped_nodes):
+@check_rule(
+    progress.find_pending_attachments,
+    (["m1", "m2"], True),
+    (["m1", "m2"], False),
+    (["m1"], True),
+    ([], True),
+)
+def lose_confirmed_attachment(sample, values):
+    wiped_nodes, is_warned = values
     sample.send_note("1", "ward")
     for member in ("m1", "m2"):
         sample.show_note(member, "1", attachments=create_attachments("complete"))
-    sample.report_state(
-        "1", "delivered", replication="confirmed", attachments=create_attachments("delivered")
-    )
+    fields = {"replication": "confirmed", "loss_suspected": is_warned}
+    sample.report_state("1", "delivered", attachments=create_attachments("delivered"), **fields)
     for node in wiped_nodes:
         sample.lose_disk(node)
     sample.show_note("m1", "1", index=1, attachments=create_attachments("pending"))

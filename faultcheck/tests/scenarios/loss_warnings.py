@@ -7,7 +7,7 @@ from . import check_rule
 @check_rule(
     loss_warnings.find_false_loss_warnings,
     ("show wipe", "pending"),
-    ("show wipe", "confirmed"),
+    ("show wipe_other", "confirmed"),
     ("wipe show", "pending"),
     ("show wipe_other", "pending"),
     ("show", "unconfirmed"),
@@ -39,6 +39,17 @@ def wipe_member(sample, values):
     sample.show_note("m1", "1")
     sample.lose_disk(wiped_node)
     sample.report_state("1", "delivered", replication="unconfirmed", loss_suspected=is_warned)
+
+
+@check_rule(loss_warnings.find_missing_loss_warnings, ("ward", "m1", True), ("ward", "m1", False))
+@check_rule(loss_warnings.find_missing_loss_warnings, ("b", "b", True), ("b", "b", False))
+def wipe_last_holder(sample, values):
+    destination, holder, is_warned = values
+    sample.send_note("1", destination)
+    sample.show_note(holder, "1")
+    sample.lose_disk(holder)
+    fields = {"replication": "confirmed"} if destination == "ward" else {}
+    sample.report_state("1", "delivered", loss_suspected=is_warned, **fields)
 
 
 @check_rule(outcomes.find_early_missing_attachments, 1, 1000)

@@ -29,6 +29,7 @@ def copy_to_colleague(sample, fields):
 @check_rule(
     progress.find_unreplicated_notes,
     "show:m1 show:m2 wipe:m1 wipe:m2",
+    "show:m1 show:m2 wipe:m1 wipe:m2 unwarn:a",
     "show:m1 show:m2 wipe:m1",
     "show:m1 show:m2 wipe:m1 unlist:m2",
     "show:m1 wipe:m1 wipe:m2",
@@ -52,8 +53,9 @@ def lose_holders_of_confirmed_note(sample, steps):
         "backup": sample.save_backup,
         "restore": lambda node: sample.lose_disk(node, "restore"),
         "wipe": sample.lose_disk,
+        "unwarn": lambda _: sample.report_state("1", "delivered", replication="confirmed"),
     }
-    end_note(sample, {"replication": "confirmed"})
+    end_note(sample, {"replication": "confirmed", "loss_suspected": True})
     for step in steps.split():
         action, node = step.split(":")
         actions[action](node)

@@ -8,6 +8,7 @@ import { translate } from '../text/translate.js';
 import { describeLocationBadge } from './whereabouts.js';
 
 const DAY_S = 86400;
+const RECENT_LOSS_S = 10 * DAY_S;
 const STATE_TONES = { saved: 'warning', delivered: 'success', cancelled: 'neutral' };
 
 export const hasFailed = ({ state }) => state === 'expired_unconfirmed' || state === 'undeliverable';
@@ -16,6 +17,9 @@ export const isReplaced = (note) => Boolean(note.resent_as || note.corrected_by)
 
 /** Returns whether the user has yet to act on the note's warning. */
 export const isUnhandled = (note) => !note.dismissed && !isReplaced(note);
+
+/** A lost disk warns of every note that it had. The old ones must not bury an urgent warning. */
+export const isOldLoss = (note) => !note.overdue && note.age_s > RECENT_LOSS_S;
 
 export async function listOverdueNotes() {
   return (await callApi('messages?overdue=true')).messages.filter(isUnhandled);

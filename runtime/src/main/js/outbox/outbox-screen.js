@@ -10,8 +10,8 @@ import { createElement, showText } from '../ui/dom.js';
 import { PagedList } from '../ui/paged-list.js';
 import { describeAdvice } from './advice.js';
 import {
-  describeReceiptDelays, describeState, describeWarning, hasFailed, isPartlyDelivered, isUnhandled, listDeliveryBadges,
-  listOverdueNotes,
+  describeReceiptDelays, describeState, describeWarning, hasFailed, isOldLoss, isPartlyDelivered, isUnhandled,
+  listDeliveryBadges, listOverdueNotes,
 } from './delivery.js';
 import { createHandoverButton } from './handover.js';
 import { OutboxReader } from './outbox-reader.js';
@@ -56,8 +56,9 @@ export function createOutboxScreen() {
     searchTimer = setTimeout(requestRefresh, SEARCH_DELAY_MS);
   });
   const followUpToggle = Object.assign(createToggle('button#filter-follow-ups', '', requestRefresh), { hidden: true });
+  const oldLossToggle = Object.assign(createToggle('button#show-old-losses', '', requestRefresh), { hidden: true });
   const element = createElement('section.stack',
-    createRow(createElement('h2', translate('tab.outbox')), handoverButton), searchInput, createGroup(followUpToggle),
+    createRow(createElement('h2', translate('tab.outbox')), handoverButton), searchInput, createGroup(followUpToggle, oldLossToggle),
     overdue.element, due.element, otherHeading, otherList.element);
 
   /** A search reads the whole outbox, so it is repeated only after a commit. */
@@ -79,9 +80,11 @@ export function createOutboxScreen() {
     const q = searchInput.value.trim();
     const onlyFollowUps = isPressed(followUpToggle);
     const filtered = Boolean(q) || onlyFollowUps;
-    const [roster, overdueNotes, { messages: followUps }, foundNotes, handover] = await Promise.all([
+    const [roster, warnedNotes, { messages: followUps }, foundNotes, handover] = await Promise.all([
       loadRoster(status), filtered ? [] : listOverdueNotes(), callApi('messages?follow_up=true'),
       q ? searchNotes(q, status) : reader.listNewest(status, otherList.limit + 1), callApi('handover')]);
+    const oldLossCount = warnedNotes.filter(isOldLoss).length;
+    const overdueNotes = warnedNotes.filter((note) => isPressed(oldLossToggle) || !isOldLoss(note));
     const isAmong = (notes) => (note) => notes.some((other) => other.message_id === note.message_id);
     followUps.sort(compareFollowUps);
     const dueNotes = filtered ? [] : followUps.filter(isFollowUpDue);
@@ -93,7 +96,8 @@ export function createOutboxScreen() {
     const hasSections = overdueRows.length + dueRows.length > 0;
     handoverButton.hidden = handover.urgent_count === 0;
     showText(followUpToggle, (followUps.length > 0 || onlyFollowUps) && translate('outbox.followUps', { count: followUps.length }));
-    followUpToggle.parentElement.hidden = followUpToggle.hidden;
+    showText(oldLossToggle, oldLossCount > 0 && translate('outbox.oldLosses', { count: oldLossCount }));
+    followUpToggle.parentElement.hidden = followUpToggle.hidden && oldLossToggle.hidden;
     renderSection(overdue, overdueRows, 'outbox.overdue');
     renderSection(due, dueRows, 'outbox.followUpsDue');
     showText(otherHeading, hasSections && otherRows.length > 0 && translate('list.otherNotes'));

@@ -5,7 +5,7 @@ import { isPinResetUnseen } from '../device/pin-reset.js';
 import { clearInboxFilters, isInboxFiltered } from '../inbox/filters.js';
 import { searchInbox, URGENT_UNREAD } from '../inbox/search.js';
 import { getFragment } from '../note/note-data.js';
-import { listOverdueNotes } from '../outbox/delivery.js';
+import { isOldLoss, listOverdueNotes } from '../outbox/delivery.js';
 import { callApi } from '../platform/api.js';
 import { loadRoster } from '../platform/roster.js';
 import { formatPerson, joinParts } from '../text/format.js';
@@ -53,7 +53,7 @@ async function refreshUnread() {
 }
 
 async function refreshOverdue() {
-  const count = (await listOverdueNotes()).length;
+  const count = (await listOverdueNotes()).filter((note) => !isOldLoss(note)).length;
   showBanner('overdue-banner', count > 0 && !isListShown('outbox') && translate('banner.overdue', { count }));
 }
 

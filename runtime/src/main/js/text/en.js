@@ -279,6 +279,7 @@ export const CATALOG = {
 
     'outbox.empty': 'You have not sent a note yet.',
     'outbox.overdue': { one: '{count} urgent note needs attention', other: '{count} urgent notes need attention' },
+    'outbox.oldLosses': 'Older urgent notes that may be lost ({count})',
     'outbox.followUps': 'Follow-ups ({count})',
     'outbox.followUpsDue': { one: '{count} follow-up is due', other: '{count} follow-ups are due' },
     'outbox.noMatch': 'No sent note matches.',

@@ -281,6 +281,7 @@ export const CATALOG = {
 
     'outbox.empty': 'Vous n’avez encore envoyé aucun message.',
     'outbox.overdue': { one: '{count} message urgent à suivre', other: '{count} messages urgents à suivre' },
+    'outbox.oldLosses': 'Anciens messages urgents peut-être perdus ({count})',
     'outbox.followUps': 'Suivis ({count})',
     'outbox.followUpsDue': { one: '{count} suivi à faire', other: '{count} suivis à faire' },
     'outbox.noMatch': 'Aucun message envoyé ne correspond.',

@@ -279,6 +279,7 @@ export const CATALOG = {
 
     'outbox.empty': 'Bado hujatuma ujumbe.',
     'outbox.overdue': { one: 'Ujumbe {count} wa haraka unahitaji kufuatiliwa', other: 'Jumbe {count} za haraka zinahitaji kufuatiliwa' },
+    'outbox.oldLosses': 'Jumbe za haraka za zamani ambazo huenda zimepotea ({count})',
     'outbox.followUps': 'Ufuatiliaji ({count})',
     'outbox.followUpsDue': { one: 'Ufuatiliaji {count} unasubiri', other: 'Ufuatiliaji {count} unasubiri' },
     'outbox.noMatch': 'Hakuna ujumbe uliotumwa unaolingana.',

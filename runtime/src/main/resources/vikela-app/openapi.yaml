@@ -1567,10 +1567,10 @@ components:
         advice: {$ref: "#/components/schemas/Advice"}
         exported_at: {type: string, format: date-time, description: "In state saved: its first export to a file"}
         replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired, its sender was revoked or replaced, or the facility was closed, with no word from a second; the facility had only one"}
-        loss_suspected: {type: boolean, description: "With replication, unless confirmed: every disk that is known to have the note, or one with an attachment, is lost; or it is unconfirmed, and the second receipt is long overdue. A list has such a note even if retention has erased it."}
+        loss_suspected: {type: boolean, description: "In state delivered: every disk that is known to have the note, or one of its attachments, is lost; or it is unconfirmed, and the second receipt is long overdue. A list has such a note even if retention has erased it."}
         cancellable: {type: boolean, description: Whether the note provably has not left this device}
-        retraction_repeatable: {const: true, description: "Its retraction failed and is deleted, so it can be retracted again"}
-        retraction_state: {$ref: "#/components/schemas/MessageState", description: "With retracted_by: the state of the retraction, or of its resend. Only delivered means that the destination knows."}
+        retraction_repeatable: {const: true, description: "Its retraction may be lost, or failed and is deleted, so it can be retracted again"}
+        retraction_state: {$ref: "#/components/schemas/MessageState", description: "With retracted_by: the state of the retraction, or of its resend. Only delivered means that the destination knows. It turns undeliverable if the destination may have lost the retraction."}
         resent_as: {type: string, description: "The message_id of the note that replaces it, unless that was cancelled"}
         cancelled_resend: {type: string, description: "The message_id of its last resend, which was cancelled, so it can be sent again"}
         corrected_by: {type: string, description: The message_id of the latest correction that replaces it at its destination}

@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -193,10 +195,11 @@ public final class Roster {
   }
 
   /**
-   * Returns whether a member of {@code facilityIndex} since {@code firstVersion}, as in {@link
-   * #wasMemberSince}, has left or had its handset withdrawn. A new key alone does not tell.
+   * Returns the members of {@code facilityIndex} since {@code firstVersion}, as in {@link
+   * #wasMemberSince}, that have left or had a handset withdrawn. A new key alone does not tell.
    */
-  public boolean hasLostMemberSince(int facilityIndex, int firstVersion) {
+  public Set<Integer> listLostMembers(int facilityIndex, int firstVersion) {
+    Set<Integer> indexes = new TreeSet<>();
     List<RosterEntry> entries = getHistory(facilityIndex).getGraph().listEntriesSince(firstVersion);
     for (RosterEntry entry : entries) {
       for (int index : MemberHistory.getFacility(entry).memberIndexes()) {
@@ -205,11 +208,11 @@ public final class Roster {
                 .anyMatch(removal -> removal.version() > entry.getMember().version())
             || !listFacilities(index).contains(findFacility(facilityIndex))
             || (earlier != null && getStanding(index, earlier.generation()) != Standing.ENROLLED)) {
-          return true;
+          indexes.add(index);
         }
       }
     }
-    return false;
+    return indexes;
   }
 
   /**

@@ -349,7 +349,7 @@ public final class Messages {
   }
 
   /**
-   * Returns whether the facility that received the note of {@code entry} may since have lost it.
+   * Returns whether the destination that received the note of {@code entry} may since have lost it.
    */
   public boolean isLossSuspected(OutboxEntry entry) {
     return relay.outbox().getFacilities().isLossSuspected(entry);

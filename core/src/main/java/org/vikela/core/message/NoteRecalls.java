@@ -99,13 +99,19 @@ public final class NoteRecalls {
     return entry.retractionId() != null && needsRetraction(entry);
   }
 
-  /** Returns the state of the retraction of {@code entry}, or of that retraction's last resend. */
+  /**
+   * Returns the state of the retraction of {@code entry}, or of that retraction's last resend. One
+   * that the destination may have lost is {@code UNDELIVERABLE}.
+   */
   public @Nullable OutboxState findRetractionState(OutboxEntry entry) {
     OutboxState state = null;
     for (Long nextId = entry.retractionId(); nextId != null && state != OutboxState.DELIVERED; ) {
       OutboxEntry retraction = log.findEntry(nextId);
       nextId = retraction == null ? null : retraction.resentAs();
-      state = retraction == null ? OutboxState.UNDELIVERABLE : retraction.state();
+      state =
+          retraction == null || facilities.mayBeLost(retraction)
+              ? OutboxState.UNDELIVERABLE
+              : retraction.state();
     }
     return state;
   }
@@ -116,12 +122,13 @@ public final class NoteRecalls {
     return resends.isEmpty() ? null : resends.get(resends.size() - 1);
   }
 
-  /** A retraction that failed and was deleted cannot be sent again, so a new one replaces it. */
+  /** A new retraction replaces one that may be lost, or that failed and was deleted. */
   private boolean needsRetraction(OutboxEntry entry) {
     for (Long nextId = entry.retractionId(); nextId != null; ) {
       OutboxEntry retraction = log.findEntry(nextId);
       nextId = retraction == null ? null : retraction.resentAs();
       if (retraction != null
+          && !facilities.mayBeLost(retraction)
           && (retraction.state() == OutboxState.DELIVERED
               || (nextId == null && !retraction.deleted()))) {
         return false;

@@ -100,7 +100,7 @@ final class SentNoteEraser implements RetainedLog {
     if (found.isEmpty()) {
       erasedIndexes.set((int) index);
     } else if (found.get(0).age().minimumMicros() >= periodMicros && isFinished(found.get(0))) {
-      relay.outbox().getFacilities().setErasedByRetention(index, true);
+      relay.outbox().getFacilities().setErasedByRetention(index, !isLossHandled(found.get(0)));
       eraseNote(found.get(0));
       return true;
     }
@@ -153,12 +153,20 @@ final class SentNoteEraser implements RetainedLog {
         || (replication == Replication.SINGLE_MEMBER
             && !entry.isRecalled()
             && entry.age().minimumMicros() <= computeResendPeriodMicros(entry.ttlMicros()))
-        || relay.outbox().getFacilities().isLossSuspected(entry)
+        || (relay.outbox().getFacilities().isLossSuspected(entry) && !isLossHandled(entry))
         || needsAttention(entry)) {
       return false;
     }
     return relay.attachments().listSent(entry.messageId(), List.of()).items().stream()
         .allMatch(item -> FINISHED_STATES.contains(item.state()));
+  }
+
+  /** Returns whether a person has dismissed the note's loss warning, or has sent it again. */
+  private boolean isLossHandled(OutboxEntry entry) {
+    return relay.outbox().getFacilities().isLossSuspected(entry)
+        && (entry.dismissed()
+            || log.listResends(entry).stream()
+                .anyMatch(resend -> resend.state() == OutboxState.DELIVERED));
   }
 
   /** Returns whether the note waits to be seen, or has a follow-up that is not done. */

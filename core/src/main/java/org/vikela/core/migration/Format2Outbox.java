@@ -112,7 +112,7 @@ final class Format2Outbox implements RowConverter {
     }
     List<Claim> claims = new ArrayList<>();
     for (Holder holder : present) {
-      holders.recordReceipt(holder, true, savedMicros);
+      holders.recordHolder(holder);
       claims.add(new Claim(Part.PRESUMED_TEXT, holder));
     }
     return claims;

@@ -93,7 +93,9 @@ record FacilityProgressCheck(
           run.listMembers(),
           states);
       if (states.contains("absent") && !world.revoked.contains(note.sender)) {
-        checker.warnings.verifyLostNote(note, notes, states.size() < inboxes.size());
+        checker.warnings.verifyLostNote(note);
+      } else if (!world.revoked.contains(note.sender)) {
+        checker.warnings.countSurvivingNote(note);
       }
       if (!states.contains("absent")) {
         // A sender has its own attachments, whether or not they reached the facility.
@@ -145,7 +147,7 @@ record FacilityProgressCheck(
   void verifyGracePeriodEnds() {
     world.network.runFor(3 * Micros.DAY);
     verifyNoCopies(StatusWorkload::isUnexpiredStatus);
-    checker.warnings.verifyLocallyDeletedNotes(notes);
+
     if (world.network.getDevices().stream()
         .anyMatch(device -> !MessageInspector.listCopies(device.getStore()).isEmpty())) {
       world.countEvent("status repeated");

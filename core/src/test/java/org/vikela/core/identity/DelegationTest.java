@@ -75,11 +75,11 @@ class DelegationTest {
     ProgramAuthority authority = headquarters.getAuthority();
     Member first = authority.getRoster().findMemberAt(authority.getFacility("ward").index(), 0);
     assertThat(authority.getFacility("ward").facility().keyGeneration()).isOne();
-    assertThat(authority.getRoster().hasLostMemberSince(first.index(), first.version())).isFalse();
+    assertThat(authority.getRoster().listLostMembers(first.index(), first.version())).isEmpty();
 
     headquarters.enrollReplacement(nurse);
 
-    assertThat(authority.getRoster().hasLostMemberSince(first.index(), first.version())).isTrue();
+    assertThat(authority.getRoster().listLostMembers(first.index(), first.version())).isNotEmpty();
   }
 
   @Test

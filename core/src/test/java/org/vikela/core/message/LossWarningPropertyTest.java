@@ -3,9 +3,7 @@ package org.vikela.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +22,6 @@ import org.vikela.core.testing.TestInbox;
  * dates, reboots, pauses and late news. The expected warnings follow from true time and the disks.
  */
 class LossWarningPropertyTest extends FacilityFixture {
-  private static final long WINDOW_MICROS = 10 * Micros.DAY;
-
-  /** Exceeds the drift of an age clock over a history. */
-  private static final long DRIFT_MICROS = 6 * Micros.HOUR;
 
   private static final int STEP_COUNT = 14;
 
@@ -35,20 +29,15 @@ class LossWarningPropertyTest extends FacilityFixture {
    * A delivered note.
    *
    * @param disk the number of disks that the facility had lost before it showed the note
-   * @param uptimeMicros the time for which the sender's clock had run
    */
-  private record Delivery(long messageId, int disk, long savedMicros, long uptimeMicros) {}
+  private record Delivery(long messageId, int disk) {}
 
   private final List<Delivery> deliveries = new ArrayList<>();
-
-  /** The last lost disk that had each note. A pending note is delivered again after a loss. */
-  private final Map<Delivery, Integer> lastDisks = new HashMap<>();
 
   private TestDevice member = dayNurse;
   private TestDevice spare = nightNurse;
   private SplittableRandom random = new SplittableRandom(0);
   private int disk;
-  private long downtimeMicros;
 
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("loss_warning.seed_count", 60));
@@ -82,24 +71,10 @@ class LossWarningPropertyTest extends FacilityFixture {
   private void verifyWarning(Delivery note) {
     OutboxEntry entry = TestApp.getOutboxEntry(worker, note.messageId);
     boolean warned = worker.read(services -> services.messages().isLossSuspected(entry));
-    Delivery last = findLastDelivery(note, note.disk);
-    Delivery lastOfAnyHolder = findLastDelivery(note, lastDisks.getOrDefault(note, note.disk));
-    if (note.disk == disk || isAtMember(note)) {
-      assertThat(warned).as("false warning of %s", note).isFalse();
-    } else if (last.uptimeMicros - note.uptimeMicros > WINDOW_MICROS + DRIFT_MICROS) {
-      assertThat(warned).as("warning of %s, which its holder outlived", note).isFalse();
-    } else if (lastOfAnyHolder.savedMicros - note.savedMicros < WINDOW_MICROS) {
-      assertThat(warned).as("missed warning of %s", note).isTrue();
-    }
+    assertThat(warned).as("warning of %s", note).isEqualTo(note.disk != disk && !isAtMember(note));
     List<OutboxEntry> listed =
         worker.read(services -> services.messages().listOverdue(entry.index() - 1, 1));
     assertThat(listed).as("listed warning of %s", note).hasSize(warned ? 1 : 0);
-  }
-
-  private Delivery findLastDelivery(Delivery note, int holderDisk) {
-    return deliveries.stream()
-        .filter(other -> other.disk == holderDisk)
-        .reduce(note, (earlier, later) -> later);
   }
 
   private boolean isAtMember(Delivery note) {
@@ -112,7 +87,7 @@ class LossWarningPropertyTest extends FacilityFixture {
 
   /** A carrier may bring the receipt of a new disk without the news of the old one's loss. */
   private void deliverNote() {
-    long savedMicros = network.getNowMicros();
+
     long messageId = sendNote(worker, "referral", Priority.URGENT, 3 * Micros.DAY);
     if (random.nextBoolean()) {
       network.runSessions(member, carrier, worker, carrier, member, carrier, worker);
@@ -121,13 +96,13 @@ class LossWarningPropertyTest extends FacilityFixture {
       network.runSessions(worker, member, worker);
     }
     assertThat(TestApp.getState(worker, messageId)).isEqualTo(OutboxState.DELIVERED);
-    deliveries.add(new Delivery(messageId, disk, savedMicros, savedMicros - downtimeMicros));
+    deliveries.add(new Delivery(messageId, disk));
     // Listing caches the notes that have no warning.
     worker.read(services -> services.messages().listOverdue(0, Integer.MAX_VALUE));
   }
 
   private void loseDisk() {
-    deliveries.stream().filter(this::isAtMember).forEach(note -> lastDisks.put(note, disk));
+
     disk++;
     switch (random.nextInt(5)) {
       case 0 -> wipeDevice(member);
@@ -177,8 +152,7 @@ class LossWarningPropertyTest extends FacilityFixture {
 
   private void stopDevice(TestDevice device) {
     long durationMicros = random.nextLong(Micros.MINUTE, 12 * Micros.DAY);
-    // A crash also forgets the time since the last commit.
-    downtimeMicros += device.equals(worker) ? durationMicros + Micros.DAY : 0;
+
     if (random.nextBoolean()) {
       device.crash();
       network.runFor(durationMicros);

@@ -142,9 +142,9 @@ class SoleMemberTest extends FacilityFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void laterNewsOfALostDiskWarnsOfRecentNotesOnly(boolean replaced) {
+  void newsOfALostDiskWarnsOfNotesOfAnyAge(boolean replaced) {
     leaveOneMember();
-    TestAttachments.sendReferral(worker, CLINIC);
+    long oldId = TestAttachments.sendReferral(worker, CLINIC);
     network.runSessions(worker, dayNurse);
     network.runFor(11 * Micros.DAY);
     long recentId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
@@ -159,9 +159,9 @@ class SoleMemberTest extends FacilityFixture {
     sendNote("later");
     network.runSessions(worker, dayNurse, worker);
 
-    assertThat(listWarnedIds()).containsExactly(recentId);
+    assertThat(listWarnedIds()).containsExactly(oldId, recentId);
     worker.boot();
-    assertThat(listWarnedIds()).containsExactly(recentId);
+    assertThat(listWarnedIds()).containsExactly(oldId, recentId);
   }
 
   @ParameterizedTest
@@ -266,9 +266,11 @@ class SoleMemberTest extends FacilityFixture {
         carrier,
         MessageTables.RECEIPT,
         row -> {
-          assertThat(row).endsWith(dayNurse.getIndex(), 1, 0);
-          byte[] unnamed = Arrays.copyOf(row, row.length - 3);
+          // The flags take two bytes, and the token count, the holder and its coverage follow.
+          assertThat(row).endsWith(dayNurse.getIndex(), 1, 0, 2, 0);
+          byte[] unnamed = Arrays.copyOf(row, row.length - 6);
           unnamed[unnamed.length - 2] &= 63;
+          unnamed[unnamed.length - 1] = row[row.length - 6];
           return unnamed;
         });
     network.runSessions(carrier, worker);

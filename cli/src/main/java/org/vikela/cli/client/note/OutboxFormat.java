@@ -36,7 +36,10 @@ final class OutboxFormat {
           default -> "";
         };
     return note.path("loss_suspected").asBoolean()
-        ? replication + ", WARNING: the facility may have lost it"
+        ? replication
+            + ", WARNING: the "
+            + (note.has("replication") ? "facility" : "device")
+            + " may have lost it"
         : replication;
   }
 

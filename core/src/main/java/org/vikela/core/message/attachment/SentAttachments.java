@@ -246,6 +246,17 @@ public final class SentAttachments {
     confirmAttachment(messageId, position, true);
   }
 
+  /** Returns the positions of a note's attachments that have a second receipt. */
+  public List<Integer> listReplicatedPositions(long messageId) {
+    AttachmentSet set = store.findSet(selfIndex, messageId);
+    return set == null
+        ? Collections.emptyList()
+        : set.slots.values().stream()
+            .filter(slot -> slot.replicated)
+            .map(slot -> slot.position)
+            .collect(Collectors.toList());
+  }
+
   /** Records the second receipt of a text that cannot apply before those of its attachments. */
   public void markTextReplicated(long messageId) {
     AttachmentSet set = store.findSet(selfIndex, messageId);

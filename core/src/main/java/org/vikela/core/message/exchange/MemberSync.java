@@ -14,8 +14,9 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.facility.Feed;
 import org.vikela.core.message.facility.SharedItems;
-import org.vikela.core.message.relay.FacilityItems;
 import org.vikela.core.message.relay.NoteIntake;
+import org.vikela.core.message.relay.OwnHoldings;
+import org.vikela.core.message.relay.Relay;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
 import org.vikela.core.wire.ByteReader;
@@ -38,6 +39,7 @@ final class MemberSync {
   private final ChangeLog log;
   private final List<SharedItems> kinds;
   private final NoteIntake intake;
+  private final OwnHoldings holdings;
   private final Set<Feed> requestedFeeds = new HashSet<>();
 
   /** The feeds that are read. One that lacks space or energy ends, so that no item is skipped. */
@@ -47,13 +49,14 @@ final class MemberSync {
   private int requestedEntryCount;
   private long receivedBytes;
 
-  MemberSync(Session session, Membership membership, FacilityItems items, NoteIntake intake) {
+  MemberSync(Session session, Membership membership, Relay relay, NoteIntake intake) {
     this.session = session;
     this.membership = membership;
     this.intake = intake;
     peerIndex = session.getPeer().index();
-    log = items.changeLog();
-    kinds = items.listKinds();
+    log = relay.shared().changeLog();
+    kinds = relay.shared().listKinds();
+    holdings = relay.receipts().getHoldings();
   }
 
   /**
@@ -80,9 +83,13 @@ final class MemberSync {
     }
     BitSet needed = new BitSet();
     int count = message.readBounded(OfferSender.MAX_PAGE_SIZE);
-    for (int index = 0; index < count; index++) {
-      needed.set(index, items.mergeSummary(feed.facility(), message.readBytes()));
-    }
+    holdings.runWithColleague(
+        peerIndex,
+        () -> {
+          for (int index = 0; index < count; index++) {
+            needed.set(index, items.mergeSummary(feed.facility(), message.readBytes()));
+          }
+        });
     session.send(
         Channel.MESSAGE,
         feed.write(MessageType.SYNC_ANSWER.createMessage()).writeBytes(needed.toByteArray()));
@@ -100,10 +107,15 @@ final class MemberSync {
   void onItem(Feed feed, ByteReader message) {
     receivedBytes += message.getRemainingBytes();
     SharedItems items = findOpenItems(feed);
-    if (items != null
-        && !(intake.hasInboxSpace() && items.importItem(feed.facility(), message.readBytes()))) {
-      openFeeds.remove(feed);
-    }
+    holdings.runWithColleague(
+        peerIndex,
+        () -> {
+          if (items != null
+              && !(intake.hasInboxSpace()
+                  && items.importItem(feed.facility(), message.readBytes()))) {
+            openFeeds.remove(feed);
+          }
+        });
   }
 
   void onCheckpoint(Feed feed, ByteReader message) {

@@ -180,7 +180,7 @@ public final class MessageProtocol implements Protocol {
             relay,
             pathExchange,
             transit,
-            new MemberSync(session, membership, relay.shared(), intake),
+            new MemberSync(session, membership, relay, intake),
             settlement);
     if (!session.getPlan().isNarrowband()) {
       selectExchanges(session).put(session.getPeer().index(), exchange);

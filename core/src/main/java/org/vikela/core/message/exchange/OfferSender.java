@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.message.buffer.Copy;
-import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.relay.Reply;
@@ -247,7 +247,7 @@ final class OfferSender {
     }
     List<Reply> replies = new ArrayList<>();
     page.entries().forEach(entry -> replies.add(Reply.read(message)));
-    Holder.readTrailer(message, replies, Reply::withHolder);
+    Holding.readTrailer(message, replies, Reply::withHolding);
     for (int index = 0; index < replies.size(); index++) {
       transfers.onOfferAnswered(page.entries().get(index), replies.get(index));
     }

@@ -8,7 +8,7 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
-import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.session.Channel;
 import org.vikela.core.session.Session;
@@ -80,7 +80,7 @@ final class RumorRecords {
       rumor.writeForPeer(message, tokenCounter.applyAsInt(rumor));
       topic.writeAge(rumor, message);
     }
-    return Holder.writeTrailer(message, rumors, Rumor::getHolder);
+    return Holding.writeTrailer(message, rumors, Rumor::getHolding);
   }
 
   static void acceptRumors(
@@ -92,7 +92,7 @@ final class RumorRecords {
       rumors.add(Rumor.read(message));
       agesSeconds[index] = topic.readAgeSeconds(message);
     }
-    Holder.readTrailer(message, rumors, Rumor::setHolder);
+    Holding.readTrailer(message, rumors, Rumor::setHolding);
     for (int index = 0; index < agesSeconds.length; index++) {
       Rumor rumor = rumors.get(index);
       rumor.markKnownBy(session.getPeer().index());

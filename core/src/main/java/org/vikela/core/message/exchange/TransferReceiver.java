@@ -19,7 +19,7 @@ import org.vikela.core.kernel.Age;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
 import org.vikela.core.message.gossip.Topic;
-import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.Placeholder;
@@ -145,7 +145,7 @@ final class TransferReceiver {
     }
     receiptSender.setDeferring(false);
     expectation.recordPageEnd();
-    session.send(Channel.MESSAGE, Holder.writeTrailer(answer, replies, Reply::holder));
+    session.send(Channel.MESSAGE, Holding.writeTrailer(answer, replies, Reply::holding));
   }
 
   void onBodies(ByteReader message) {
@@ -208,7 +208,7 @@ final class TransferReceiver {
     if (receipt != null && receipt.getHash().equals(note.hash())) {
       Rumor renewed =
           new Rumor(receipt.getContent(), stream.sender(), receipt.isUrgent())
-              .setHolder(receipt.getHolder());
+              .setHolding(receipt.getHolding());
       renewed.addTokens(receipt.getPeerTokenCount());
       session.send(Channel.MESSAGE, RumorRecords.encodeRumors(receipts, List.of(renewed)));
       intake.listSecondReceipts(note, receipt).forEach(receiptSender::sendSecondReceiptAsNew);
@@ -395,6 +395,6 @@ final class TransferReceiver {
         replies.get(index).write(result.writeVarint(index));
       }
     }
-    session.send(Channel.MESSAGE, Holder.writeTrailer(result, replies, Reply::holder));
+    session.send(Channel.MESSAGE, Holding.writeTrailer(result, replies, Reply::holding));
   }
 }

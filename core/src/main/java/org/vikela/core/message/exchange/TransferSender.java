@@ -18,7 +18,7 @@ import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
-import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.NoteIntake;
@@ -278,7 +278,7 @@ final class TransferSender {
     for (int count = message.readBounded(replies.length); count > 0; count--) {
       replies[message.readBounded(replies.length - 1)] = Reply.read(message);
     }
-    Holder.readTrailer(message, Arrays.asList(replies), Reply::withHolder);
+    Holding.readTrailer(message, Arrays.asList(replies), Reply::withHolding);
     List<Debit> debits = sent.debits();
     if (debits != null) {
       tokens.onAnswered();

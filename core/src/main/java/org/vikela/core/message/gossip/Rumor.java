@@ -3,6 +3,7 @@ package org.vikela.core.message.gossip;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -30,6 +31,9 @@ public final class Rumor {
   /** In the store only: a holder follows. */
   private static final int HOLDER_FLAG = MAX_FLAGS + 1;
 
+  /** In the store only: the details of the holding follow its holder. */
+  private static final int DETAILS_FLAG = 2 * HOLDER_FLAG;
+
   private final long id;
   private final long hashSuffix;
   private final byte[] content;
@@ -37,7 +41,7 @@ public final class Rumor {
   private byte flags;
   private byte tokenCount;
   private int informedPeer = NO_PEER;
-  private @Nullable Holder holder;
+  private @Nullable Holding holding;
 
   /** When this device learned the rumor, in minutes on its age clock. */
   int learnedMinutes;
@@ -68,10 +72,11 @@ public final class Rumor {
   }
 
   static Rumor readFromStore(ByteReader reader) {
-    Rumor rumor = read(reader, MAX_FLAGS | HOLDER_FLAG);
+    Rumor rumor = read(reader, MAX_FLAGS | HOLDER_FLAG | DETAILS_FLAG);
     if ((rumor.flags & HOLDER_FLAG) != 0) {
+      Holding holding = new Holding(Holder.read(reader));
+      rumor.holding = (rumor.flags & DETAILS_FLAG) == 0 ? holding : holding.readDetails(reader);
       rumor.flags = (byte) (rumor.flags & MAX_FLAGS);
-      rumor.holder = Holder.read(reader);
     }
     return rumor;
   }
@@ -90,9 +95,14 @@ public final class Rumor {
   }
 
   void writeForStore(ByteWriter writer) {
-    write(writer, holder == null ? 0 : HOLDER_FLAG, tokenCount);
-    if (holder != null) {
-      holder.write(writer);
+    if (holding == null) {
+      write(writer, 0, tokenCount);
+    } else if (holding.hasDetails()) {
+      write(writer, HOLDER_FLAG | DETAILS_FLAG, tokenCount);
+      holding.writeDetails(holding.holder().write(writer));
+    } else {
+      write(writer, HOLDER_FLAG, tokenCount);
+      holding.holder().write(writer);
     }
   }
 
@@ -113,19 +123,19 @@ public final class Rumor {
     return target;
   }
 
-  /** Returns the member's disk that issued this receipt of a facility, if it is known. */
-  public @Nullable Holder getHolder() {
-    return holder;
+  /** Returns what this receipt says about the disks that have its note, if that is known. */
+  public @Nullable Holding getHolding() {
+    return holding;
   }
 
-  public Rumor setHolder(@Nullable Holder holder) {
-    this.holder = holder;
+  public Rumor setHolding(@Nullable Holding holding) {
+    this.holding = holding;
     return this;
   }
 
   /** Returns the same fact with no token, hop or arrival. */
   public Rumor createRenewed() {
-    return new Rumor(content, target, isUrgent()).setHolder(holder);
+    return new Rumor(content, target, isUrgent()).setHolding(holding);
   }
 
   public boolean isUrgent() {
@@ -175,6 +185,6 @@ public final class Rumor {
 
   private void write(ByteWriter writer, int addedFlags, int writtenTokenCount) {
     writer.writeBytes(content).writeVarint(target);
-    writer.writeByte(flags + addedFlags).writeByte(writtenTokenCount);
+    writer.writeVarint(flags + addedFlags).writeByte(writtenTokenCount);
   }
 }

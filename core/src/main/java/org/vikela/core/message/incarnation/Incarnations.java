@@ -131,32 +131,21 @@ public final class Incarnations {
 
   /**
    * Returns whether {@code holder} has been fenced, replaced, retired, revoked or removed from
-   * {@code facility}, even if she was readmitted. A member that this device's roster lacks is not
-   * lost.
+   * {@code destination}, even if she was readmitted. A member that this device's roster lacks is
+   * not lost. Nor is a retired device for the notes to itself, if that is the {@code destination}.
    */
-  public boolean isLost(Holder holder, int facility) {
+  public boolean isLost(Holder holder, int destination) {
     Member member = membership.findMember(holder.deviceIndex());
     return member != null
-        && (member.revoked()
-            || getIncarnation(member) > holder.incarnation()
+        && (getIncarnation(member) > holder.incarnation()
             || membership.getStanding(member.index(), holder.incarnation()) == Standing.REVOKED
-            || facilityHistory.wasRemoved(holder, facility));
+            || (member.index() != destination
+                && (member.revoked() || facilityHistory.wasRemoved(holder, destination))));
   }
 
   /** Returns the present disk of {@code member}, in her present membership of {@code facility}. */
   public Holder getHolder(Member member, int facility) {
     return facilityHistory.getHolder(facility, member.index(), getIncarnation(member));
-  }
-
-  /**
-   * Returns the latest value of the age clock that can precede a known fence of {@code holder}, or
-   * {@link Long#MAX_VALUE}.
-   */
-  public long getEndMicros(Holder holder) {
-    Announcement announcement = announcements.get(holder.deviceIndex());
-    return announcement != null && announcement.incarnation() > holder.incarnation()
-        ? getLatestStampMicros(holder.deviceIndex())
-        : Long.MAX_VALUE;
   }
 
   /** Applies {@link #mayBeFencedSince} to each present member of {@code facility}. */

@@ -10,6 +10,7 @@ import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.FacilityEvent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -20,8 +21,10 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.facility.AttachmentReceipt;
 import org.vikela.core.message.incarnation.Incarnations;
+import org.vikela.core.message.note.Coverage;
 import org.vikela.core.message.note.FacilityFields;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
@@ -38,7 +41,8 @@ import org.vikela.core.message.outbox.ReplicationRow.Part;
 public final class FacilityOutbox {
 
   /** Bounds a row, whatever holders a peer names. */
-  private static final int MAX_CLAIM_COUNT = 4 * Facility.MAX_MEMBERS;
+  private static final int MAX_CLAIM_COUNT =
+      4 * Facility.MAX_MEMBERS + 2 * Attachment.MAX_COUNT_PER_NOTE;
 
   private final Transaction transaction;
   private final Membership membership;
@@ -71,7 +75,7 @@ public final class FacilityOutbox {
         TieredTable.forLog(
             transaction, MessageTables.REPLICATION, MessageTables.PACKED_REPLICATION);
     holders = new HolderLog(transaction);
-    warnings = new LossWarnings(membership, incarnations, holders, sentAttachments);
+    warnings = new LossWarnings(membership, incarnations, holders, log, sentAttachments);
     warnedNotes = new WarnedNotes(log, this);
     membership.addListener(member -> warnedNotes.markAllUnsettled());
     pending.setRetentionFilter(this::isRetainable);
@@ -146,13 +150,24 @@ public final class FacilityOutbox {
     return copy != null && !copy.isRetained() ? Replication.PENDING : Replication.UNCONFIRMED;
   }
 
-  /** Returns whether the facility that received the note of {@code entry} may have lost it. */
+  /** Returns whether the destination that received the note of {@code entry} may have lost it. */
   public boolean isLossSuspected(OutboxEntry entry) {
-    Replication replication = findReplication(entry);
-    SentNote note = replication == null ? null : log.findByIndex(entry.index());
-    return replication != null
-        && note != null
-        && warnings.isLossSuspected(note, entry, readRow(entry.index()), replication);
+    return entry.retractionId() == null
+        && (mayBeLost(entry)
+            || (findReplication(entry) == Replication.UNCONFIRMED
+                && warnings.isSecondReceiptMissing(getNote(entry), entry, readRow(entry.index()))));
+  }
+
+  /** Returns whether no surviving disk is known to have all of the delivered {@code entry}. */
+  public boolean mayBeLost(OutboxEntry entry) {
+    return entry.state() == OutboxState.DELIVERED
+        && (entry.destination().isFacility()
+            ? warnings.mayBeLost(getNote(entry), entry, readRow(entry.index()))
+            : warnings.mayBeLostByDevice(getNote(entry)));
+  }
+
+  private SentNote getNote(OutboxEntry entry) {
+    return Objects.requireNonNull(log.findByIndex(entry.index()));
   }
 
   /** Returns whether retention has erased the note of {@code entry}, and its loss is suspected. */
@@ -165,8 +180,7 @@ public final class FacilityOutbox {
    * the note was saved. A row of release 0.4.0 gets the present aliases.
    */
   public List<Integer> listAddressIndexes(OutboxEntry entry) {
-    int version =
-        Objects.requireNonNull(log.findByIndex(entry.index())).submission().destinationVersion();
+    int version = getNote(entry).submission().destinationVersion();
     List<Integer> indexes = new ArrayList<>(List.of(entry.destination().index()));
     membership.getRoster().listEntries(entry.destination().index()).stream()
         .filter(signed -> version == 0 || signed.getMember().version() <= version)
@@ -209,7 +223,7 @@ public final class FacilityOutbox {
   /** Records whether retention, and no person, has deleted the note with {@code index}. */
   public void setErasedByRetention(long index, boolean erased) {
     ReplicationRow row = readRow(index);
-    if (row.level() == Level.SINGLE_MEMBER && row.erasedByRetention() != erased) {
+    if (row.erasedByRetention() != erased) {
       replications.putPacked(
           MessageTables.encodeKey(index),
           new ReplicationRow(row.level(), row.claims(), erased).encode());
@@ -294,10 +308,13 @@ public final class FacilityOutbox {
   }
 
   /** Applies the verified second receipt of an attachment. */
-  public void reportReplicated(AttachmentReceipt receipt, int facility) {
+  public void reportReplicated(AttachmentReceipt receipt, int facility, @Nullable Holding holding) {
     SentNote sent = log.findById(receipt.messageId());
     if (sent != null && sent.header().stream().destination() == facility) {
       sentAttachments.reportReplicated(receipt.messageId(), receipt.position());
+      if (holding != null) {
+        addClaims(sent, Part.ATTACHMENT, receipt.position(), holding);
+      }
       if (sentAttachments.isTextReplicated(receipt.messageId())) {
         updateReplication(sent, false);
       }
@@ -386,12 +403,45 @@ public final class FacilityOutbox {
     }
   }
 
-  /** Records that {@code holder} issued the receipt with {@code hash}, of a note or a fragment. */
-  void recordHolder(ReceiptHash hash, Holder holder) {
+  /** Records the {@code holding} of a receipt with {@code hash}, of a note or a fragment. */
+  public void recordHolding(ReceiptHash hash, @Nullable Holding holding) {
+    if (holding == null) {
+      return;
+    }
     SentFragment fragment = sentAttachments.findSealedForm(hash);
     SentNote note = fragment == null ? log.findByHash(hash) : log.findById(fragment.messageId());
-    if (note != null && membership.findFacility(note.header().stream().destination()) != null) {
-      addClaim(note, new Claim(fragment == null ? Part.TEXT : Part.FRAGMENT, holder));
+    if (note == null) {
+      return;
+    }
+    int destination = note.header().stream().destination();
+    if (membership.findFacility(destination) != null) {
+      addClaims(note, fragment == null ? Part.TEXT : Part.FRAGMENT, 0, holding);
+    }
+    for (Coverage coverage : Coverage.decodeAll(holding.coverage())) {
+      NoteHeader anchor = findAnchor(coverage, hash.equals(note.hash()) ? note : null);
+      if (anchor != null && anchor.stream().destination() == destination) {
+        holders.recordCoverage(
+            holding.holder(), coverage, anchor, warnings.createLossFilter(destination));
+      }
+    }
+  }
+
+  /** Returns null if this outbox lacks the anchor of {@code coverage}, or has readdressed it. */
+  private @Nullable NoteHeader findAnchor(Coverage coverage, @Nullable SentNote receipted) {
+    Coverage.Anchor anchor = coverage.anchor();
+    SentNote note = anchor == null ? receipted : log.findById(anchor.messageId());
+    return note != null
+            && (anchor == null
+                || anchor.destinationIncarnation()
+                    == note.header().stream().destinationIncarnation())
+        ? note.header()
+        : null;
+  }
+
+  private void addClaims(SentNote note, Part part, int position, Holding holding) {
+    addClaim(note, new Claim(part, holding.holder(), position));
+    if (holding.colleague() != null) {
+      addClaim(note, new Claim(part, holding.colleague(), position));
     }
   }
 
@@ -416,13 +466,11 @@ public final class FacilityOutbox {
     if (row.claims().contains(claim) || row.claims().size() >= MAX_CLAIM_COUNT) {
       return;
     }
-    Holder holder = claim.holder();
-    if (holder.incarnation() > holders.getIncarnation(holder.deviceIndex())) {
+    if (holders.recordHolder(claim.holder())) {
       warnedNotes.markAllUnsettled();
     }
     warnedNotes.markUnsettled(note.index());
     writeRow(note, row.withClaim(claim));
-    holders.recordReceipt(holder, claim.part() == Part.PRESUMED_TEXT, note.getSavedMicros());
   }
 
   private ReplicationRow readRow(long index) {

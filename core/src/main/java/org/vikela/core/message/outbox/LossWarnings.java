@@ -1,57 +1,80 @@
 package org.vikela.core.message.outbox;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
-import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.outbox.ReplicationRow.Level;
 import org.vikela.core.message.outbox.ReplicationRow.Part;
 
 /**
- * Computes {@code loss_suspected} from the holders that a note's receipts name, the roster and the
- * known incarnations (journal/receipt-holders.md). It stores nothing.
+ * Computes {@code loss_suspected}: no surviving disk is known to have a delivered note, or one of
+ * its attachments. It follows from the receipts' holders and coverage, the roster and the known
+ * incarnations (journal/receipt-holders.md), and stores nothing.
  */
 record LossWarnings(
     Membership membership,
     Incarnations incarnations,
     HolderLog holders,
+    OutboxLog log,
     SentAttachments attachments) {
-  /** A holder that receipts a note saved this much later has had time to act on the earlier one. */
-  private static final long WINDOW_MICROS = 10 * Micros.DAY;
 
   /** Returns whether the facility may no longer have {@code note}, or one of its attachments. */
-  boolean isLossSuspected(
-      SentNote note, OutboxEntry entry, ReplicationRow row, Replication replication) {
-    Predicate<Holder> isLost = holder -> isLostWith(note, holder);
-    List<Holder> wholeHolders = row.listHolders(Part.WHOLE);
-    if (replication == Replication.CONFIRMED
-        || entry.retractionId() != null
-        || (row.level() == Level.SINGLE_MEMBER && !wholeHolders.stream().allMatch(isLost))) {
+  boolean mayBeLost(SentNote note, OutboxEntry entry, ReplicationRow row) {
+    Predicate<Holder> isLost = createLossFilter(note.header().stream().destination());
+    if (hasSurvivingSoleHolder(note, row)) {
       return false;
     }
-    List<Holder> textHolders = row.listHolders(Part.TEXT);
-    textHolders.addAll(wholeHolders);
+    List<Holder> textHolders = listTextHolders(row);
     boolean textLost =
-        textHolders.isEmpty()
-            ? row.listHolders(Part.PRESUMED_TEXT).stream().anyMatch(isLost)
-            : textHolders.stream().allMatch(isLost);
-    List<Holder> fragmentHolders = row.listHolders(Part.FRAGMENT);
+        row.level() == Level.CONFIRMED
+            ? areBothDisksLost(note, textHolders)
+            : textHolders.isEmpty()
+                ? row.listHolders(Part.PRESUMED_TEXT).stream().anyMatch(isLost)
+                : textHolders.stream().allMatch(isLost);
     boolean fragmentLost =
-        fragmentHolders.stream().anyMatch(isLost)
+        row.listHolders(Part.FRAGMENT).stream().anyMatch(isLost)
             && (row.level() == Level.SINGLE_MEMBER
                 || attachments.lacksSecondReceipt(entry.messageId(), entry.isRecalled()));
-    boolean textConfirmed = row.level() == Level.CONFIRMED;
-    return (textLost && !textConfirmed)
-        || fragmentLost
-        || (replication == Replication.UNCONFIRMED
-            && isSecondReceiptMissing(
-                note, entry, (textConfirmed ? fragmentHolders : textHolders).isEmpty()));
+    return isUncovered(note, textLost, fragmentLost || isReplicatedAttachmentLost(note, row));
+  }
+
+  private boolean hasSurvivingSoleHolder(SentNote note, ReplicationRow row) {
+    return row.level() == Level.SINGLE_MEMBER
+        && !row.listHolders(Part.WHOLE).stream()
+            .allMatch(createLossFilter(note.header().stream().destination()));
+  }
+
+  private static List<Holder> listTextHolders(ReplicationRow row) {
+    List<Holder> named = row.listHolders(Part.TEXT);
+    named.addAll(row.listHolders(Part.WHOLE));
+    return named;
+  }
+
+  /**
+   * Returns whether the one device that received {@code note} may no longer have it. A retired
+   * device that has no successor keeps its notes, and nobody else is their addressee.
+   */
+  boolean mayBeLostByDevice(SentNote note) {
+    StreamId stream = note.header().stream();
+    Holder holder = new Holder(stream.destination(), stream.destinationIncarnation());
+    return isUncovered(note, createLossFilter(stream.destination()).test(holder), false);
+  }
+
+  /** Returns the test for the disks that {@code destination} has lost. */
+  Predicate<Holder> createLossFilter(int destination) {
+    return holder ->
+        holders.getIncarnation(holder.deviceIndex()) > holder.incarnation()
+            || incarnations.isLost(holder, destination);
   }
 
   /**
@@ -59,36 +82,71 @@ record LossWarnings(
    * was saved.
    */
   boolean mayHaveLostMemberSince(SentNote note) {
+    return !listPossiblyLostMembers(note).isEmpty();
+  }
+
+  /** A disk's coverage includes only the attachments that the note itself lists. */
+  private boolean isUncovered(SentNote note, boolean textLost, boolean attachmentLost) {
+    if (!textLost && !attachmentLost) {
+      return false;
+    }
+    NoteHeader header = note.header();
+    return !holders.isCovered(header, createLossFilter(header.stream().destination()))
+        || (attachmentLost && hasAddedAttachment(note));
+  }
+
+  private boolean hasAddedAttachment(SentNote note) {
+    NoteContent content = log.readContent(note);
+    return content != null
+        && attachments.listDescriptors(note.getMessageId()).size() > content.attachments().size();
+  }
+
+  private boolean isReplicatedAttachmentLost(SentNote note, ReplicationRow row) {
+    Set<Integer> positions = row.listAttachmentPositions();
+    positions.addAll(attachments.listReplicatedPositions(note.getMessageId()));
+    return positions.stream()
+        .anyMatch(position -> areBothDisksLost(note, row.listAttachmentHolders(position)));
+  }
+
+  /**
+   * Returns whether every disk may be lost that has had a part of {@code note} with a second
+   * receipt. If fewer than two devices are {@code named}, any lost member may be the other.
+   */
+  private boolean areBothDisksLost(SentNote note, List<Holder> named) {
+    if (!named.stream().allMatch(createLossFilter(note.header().stream().destination()))) {
+      return false;
+    }
+    Set<Integer> lostDevices = named.stream().map(Holder::deviceIndex).collect(Collectors.toSet());
+    if (lostDevices.size() < 2) {
+      lostDevices.addAll(listPossiblyLostMembers(note));
+    }
+    return lostDevices.size() >= 2;
+  }
+
+  private Set<Integer> listPossiblyLostMembers(SentNote note) {
     int facility = note.header().stream().destination();
-    return membership
-            .getRoster()
-            .hasLostMemberSince(facility, note.submission().destinationVersion())
-        || incarnations.mayHaveFencedMemberSince(facility, note.getSavedMicros());
+    Set<Integer> indexes =
+        membership.getRoster().listLostMembers(facility, note.submission().destinationVersion());
+    for (int index : membership.listRecipients(facility)) {
+      if (incarnations.mayBeFencedSince(index, note.getSavedMicros())) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
   }
 
   /**
    * A phone that never returns announces nothing, so a second receipt that has provably had the
-   * note's lifetime once more is evidence too. An {@code unnamed} holder is any member.
+   * note's lifetime once more is evidence too. An unnamed holder is any member.
    */
-  private boolean isSecondReceiptMissing(SentNote note, OutboxEntry entry, boolean unnamed) {
+  boolean isSecondReceiptMissing(SentNote note, OutboxEntry entry, ReplicationRow row) {
+    boolean unnamed =
+        (row.level() == Level.CONFIRMED ? row.listHolders(Part.FRAGMENT) : listTextHolders(row))
+            .isEmpty();
     long timeoutMicros = entry.ttlMicros() + GracePeriod.computeMicros(entry.ttlMicros());
     boolean severalMembers = membership.listRecipients(entry.destination().index()).size() > 1;
     return entry.destination().revoked()
         || (severalMembers && entry.age().minimumMicros() >= timeoutMicros)
         || (unnamed && (!severalMembers || mayHaveLostMemberSince(note)));
-  }
-
-  /** Returns whether {@code holder} is lost, and is not known to have outlived the window. */
-  private boolean isLostWith(SentNote note, Holder holder) {
-    return (incarnations.isLost(holder, note.header().stream().destination())
-            || holders.getIncarnation(holder.deviceIndex()) > holder.incarnation())
-        && getLastSavedMicros(holder) - note.getSavedMicros() < WINDOW_MICROS;
-  }
-
-  /** A receipt that was only presumed to be from {@code holder} cannot follow its fence. */
-  private long getLastSavedMicros(Holder holder) {
-    return Math.max(
-        holders.getLastSavedMicros(holder, false),
-        Math.min(holders.getLastSavedMicros(holder, true), incarnations.getEndMicros(holder)));
   }
 }

@@ -34,7 +34,7 @@ import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.incarnation.Announcement;
 import org.vikela.core.message.incarnation.Incarnations;
-import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
@@ -329,11 +329,9 @@ public final class Outbox {
   }
 
   /** Reports delivery if {@code hash} is that of the receipt for a note of this outbox. */
-  public void reportDelivered(ReceiptHash hash, @Nullable Holder holder) {
-    if (holder != null) {
-      facilities.recordHolder(hash, holder);
-    }
-    statusSupport.notifyReceiptListeners(hash, holder);
+  public void reportDelivered(ReceiptHash hash, @Nullable Holding holding) {
+    facilities.recordHolding(hash, holding);
+    statusSupport.notifyReceiptListeners(hash, holding == null ? null : holding.holder());
     sentAttachments.reportDelivered(hash, facilities.isFragmentOfConfirmedNote(hash));
     SentNote note = log.findByHash(hash);
     // A destination that lacks cancellation issues a receipt for a placeholder.

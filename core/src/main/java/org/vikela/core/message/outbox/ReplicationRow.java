@@ -2,6 +2,8 @@ package org.vikela.core.message.outbox;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.vikela.core.message.note.Holder;
 import org.vikela.core.wire.ByteReader;
@@ -10,7 +12,7 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * What the receipts of one note to a facility have stated.
+ * What the receipts of one note have stated. A personal note has a row only for its erasure.
  *
  * @param claims a set, which only grows
  * @param erasedByRetention whether the note was erased, and no person has deleted it
@@ -37,11 +39,17 @@ public record ReplicationRow(Level level, List<Claim> claims, boolean erasedByRe
     /** The text and every attachment, by a sole receipt. */
     WHOLE,
     /** The text, by a receipt that names no holder, and so counts for any member. */
-    PRESUMED_TEXT
+    PRESUMED_TEXT,
+    /** One whole attachment, by its second receipt. */
+    ATTACHMENT
   }
 
-  /** States that {@code holder} has had {@code part}. */
-  public record Claim(Part part, Holder holder) {}
+  /** States that {@code holder} has had {@code part}; an attachment has a {@code position}. */
+  public record Claim(Part part, Holder holder, int position) {
+    public Claim(Part part, Holder holder) {
+      this(part, holder, 0);
+    }
+  }
 
   static ReplicationRow decode(byte[] row) {
     ByteReader reader = new ByteReader(row);
@@ -52,7 +60,9 @@ public record ReplicationRow(Level level, List<Claim> claims, boolean erasedByRe
       ByteReader claim = new ByteReader(encoded);
       claims.add(
           new Claim(
-              Part.values()[claim.readBounded(Part.values().length - 1)], Holder.read(claim)));
+              Part.values()[claim.readBounded(Part.values().length - 1)],
+              Holder.read(claim),
+              claim.hasRemaining() ? claim.readBounded(Integer.MAX_VALUE) : 0));
     }
     return new ReplicationRow(level, claims, fields.getBoolean(ERASED_BY_RETENTION_TAG));
   }
@@ -61,7 +71,11 @@ public record ReplicationRow(Level level, List<Claim> claims, boolean erasedByRe
     FieldWriter fields = new FieldWriter(new ByteWriter().writeVarint(level.ordinal()));
     for (Claim claim : claims) {
       ByteWriter encoded = new ByteWriter().writeVarint(claim.part.ordinal());
-      fields.writeBytes(CLAIM_TAG, claim.holder.write(encoded).toByteArray());
+      claim.holder.write(encoded);
+      if (claim.position > 0) {
+        encoded.writeVarint(claim.position);
+      }
+      fields.writeBytes(CLAIM_TAG, encoded.toByteArray());
     }
     return fields.writeBoolean(ERASED_BY_RETENTION_TAG, erasedByRetention).toByteArray();
   }
@@ -69,6 +83,24 @@ public record ReplicationRow(Level level, List<Claim> claims, boolean erasedByRe
   List<Holder> listHolders(Part part) {
     return claims.stream()
         .filter(claim -> claim.part == part)
+        .map(Claim::holder)
+        .collect(Collectors.toList());
+  }
+
+  Set<Integer> listAttachmentPositions() {
+    return claims.stream()
+        .filter(claim -> claim.part == Part.ATTACHMENT)
+        .map(Claim::position)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the disks that have had the whole attachment at {@code position}. */
+  List<Holder> listAttachmentHolders(int position) {
+    return claims.stream()
+        .filter(
+            claim ->
+                claim.part == Part.WHOLE
+                    || (claim.part == Part.ATTACHMENT && claim.position == position))
         .map(Claim::holder)
         .collect(Collectors.toList());
   }

@@ -24,6 +24,7 @@ import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.GracePeriod;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteHeader;
@@ -103,7 +104,7 @@ public final class NoteIntake {
     relay.receipts().issueReceipt(delivery.header(), delivery.receipt(), isHolder);
     if (delivery.replicated()) {
       secondReceiptConsumer.accept(
-          relay.secondReceipts().issueReceipt(delivery.header(), delivery.receipt()));
+          relay.secondReceipts().issueReceipt(delivery.header(), delivery.receipt(), isHolder));
     } else if (isSoleReceiptDue(delivery.header(), messageId)) {
       secondReceiptConsumer.accept(
           relay.secondReceipts().issueSoleReceipt(delivery.header(), delivery.receipt()));
@@ -163,9 +164,9 @@ public final class NoteIntake {
     Reply reply = createDirectReply(sealedId, relay.shared().fragments().findReceipt(sealedId));
     // An offer does not name its facility, and an earlier membership would count as lost.
     return membership.listFacilities(selfIndex).stream()
-        .map(facility -> relay.receipts().getOwnHolder(facility.index()))
+        .map(facility -> relay.receipts().getHoldings().getHolder(facility.index()))
         .max(Comparator.comparingInt(Holder::joinedGeneration))
-        .map(reply::withHolder)
+        .map(holder -> reply.withHolding(new Holding(holder)))
         .orElse(reply);
   }
 

@@ -205,8 +205,12 @@ public final class PossessionProofs implements Topic {
         || !(entries.isPastHalfLifetime(messageId) || haveAllColleaguesAnswered(challenge))) {
       return;
     }
+    receipts.getHoldings().runWithColleague(challenge.colleague(), () -> confirmItem(challenge));
+  }
+
+  private void confirmItem(PossessionChallenge challenge) {
     if (AttachmentReceipt.decode(challenge.receipt()) == null) {
-      entries.recordProvenReplication(messageId);
+      entries.recordProvenReplication(getMessageId(challenge.receipt()));
     } else {
       secondReceipts.issueReceipt(
           challenge.sender(), challenge.facility(), challenge.receipt(), true);

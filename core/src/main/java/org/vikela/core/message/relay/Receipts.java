@@ -21,6 +21,7 @@ import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
@@ -50,6 +51,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
   private final DeviceClock clock;
   private final Membership membership;
   private final Incarnations incarnations;
+  private final OwnHoldings holdings;
   private final int selfIndex;
   private final CopyBuffer buffer;
   private final Outbox outbox;
@@ -69,6 +71,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     clock = kernel.getClock();
     this.membership = membership;
     this.incarnations = incarnations;
+    holdings = new OwnHoldings(membership, incarnations);
     selfIndex = membership.getSelf().index();
     this.buffer = buffer;
     this.outbox = outbox;
@@ -182,7 +185,8 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
 
   private @Nullable Holder findHolder(Copy copy) {
     Rumor receipt = findReceipt(copy.getHash());
-    return receipt == null ? null : receipt.getHolder();
+    Holding holding = receipt == null ? null : receipt.getHolding();
+    return holding == null ? null : holding.holder();
   }
 
   /**
@@ -206,7 +210,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     }
     Copy copy = buffer.findCopy(receipt.getId());
     if (copy == null ? receipt.getTarget() == selfIndex : buffer.isOwn(copy)) {
-      outbox.reportDelivered(receipt.getHash(), receipt.getHolder());
+      outbox.reportDelivered(receipt.getHash(), receipt.getHolding());
       receipt.markArrived();
     } else if (copy != null
         && receipt.getHash().equals(copy.getHash())
@@ -214,8 +218,8 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
       buffer.discardCopy(copy);
     }
     Rumor known = findReceipt(receipt.getHash());
-    if (known != null && known.getHolder() == null) {
-      known.setHolder(receipt.getHolder());
+    if (known != null && known.getHolding() == null) {
+      known.setHolding(receipt.getHolding());
     }
     if (log.add(receipt)) {
       changes.addRumor(receipt);
@@ -245,7 +249,7 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     if (!receipt.getHash().equals(copy.getHash())) {
       return false;
     }
-    receipt.setHolder(reply.holder()).markKnownBy(peerIndex);
+    receipt.setHolding(reply.holding()).markKnownBy(peerIndex);
     if (reply.kind() == Reply.Kind.RETURNED_RECEIPT) {
       receipt.markArrived();
     }
@@ -265,8 +269,8 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
     receipt.addTokens(getInitialTokenCount(receipt));
     accept(receipt);
     Rumor known = findReceipt(receipt.getHash());
-    if (known != null && receipt.getHolder() != null) {
-      known.setHolder(receipt.getHolder());
+    if (known != null && receipt.getHolding() != null) {
+      known.setHolding(receipt.getHolding());
     }
   }
 
@@ -283,15 +287,12 @@ public final class Receipts implements Topic, Inbox.ReceiptStore {
 
   @Override
   public void issueReceipt(NoteHeader header, byte[] receipt, boolean isHolder) {
-    int destination = header.stream().destination();
-    boolean urgent = header.priority() == Priority.URGENT;
-    // The holder of an urgent note also tells its sender that a status will follow.
-    Holder holder =
-        isHolder && (urgent || destination != selfIndex) ? getOwnHolder(destination) : null;
-    acceptFromDestination(new Rumor(receipt, header.stream().sender(), urgent).setHolder(holder));
+    Rumor rumor =
+        new Rumor(receipt, header.stream().sender(), header.priority() == Priority.URGENT);
+    acceptFromDestination(rumor.setHolding(isHolder ? holdings.findFirstHolding(header) : null));
   }
 
-  Holder getOwnHolder(int facility) {
-    return incarnations.getHolder(membership.getSelf(), facility);
+  public OwnHoldings getHoldings() {
+    return holdings;
   }
 }

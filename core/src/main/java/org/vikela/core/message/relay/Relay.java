@@ -19,6 +19,7 @@ import org.vikela.core.message.cursor.CursorPublisher;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.inbox.AppendedNote;
+import org.vikela.core.message.inbox.CoverageIndex;
 import org.vikela.core.message.inbox.Inbox;
 import org.vikela.core.message.inbox.InboxFeeds;
 import org.vikela.core.message.inbox.InboxLog;
@@ -73,8 +74,16 @@ public record Relay(
     SecondReceipts secondReceipts =
         new SecondReceipts(
             kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
-    SharedEntries entries = new SharedEntries(membership, inbox, secondReceipts::issueReceipt);
+    SharedEntries entries =
+        new SharedEntries(
+            membership,
+            inbox,
+            (header, receipt) -> secondReceipts.issueReceipt(header, receipt, true));
     InboxLog inboxLog = inbox.getLog();
+    receipts
+        .getHoldings()
+        .setIndex(
+            new CoverageIndex(kernel.getTransaction(), inboxLog, attachments::lacksFragments));
     ReceivedAttachments fragments =
         createFragments(kernel, membership, attachments, inboxLog, entries);
     inboxLog.addAppendListener(compression::issueNotice);

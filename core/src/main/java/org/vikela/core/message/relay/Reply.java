@@ -3,7 +3,7 @@ package org.vikela.core.message.relay;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.gossip.Rumor;
-import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -19,10 +19,10 @@ import org.vikela.core.wire.ByteWriter;
  * @param tokenCount for {@code ACCEPTED}, the tokens that the device already holds
  * @param urgent whether the copy with those tokens is urgent
  * @param secret for the two receipt kinds, the receipt without its id prefix; otherwise empty
- * @param holder the disk that issued a facility's receipt; it travels in the record's trailer
+ * @param holding that of a receipt; it travels in the record's trailer
  */
 public record Reply(
-    Kind kind, int tokenCount, boolean urgent, byte[] secret, @Nullable Holder holder) {
+    Kind kind, int tokenCount, boolean urgent, byte[] secret, @Nullable Holding holding) {
   private static final byte[] NO_RECEIPT = {};
   private static final Kind[] KINDS = Kind.values();
 
@@ -79,7 +79,7 @@ public record Reply(
         0,
         false,
         ReceiptHash.getSecret(receipt.getContent()),
-        receipt.getHolder());
+        receipt.getHolding());
   }
 
   public static Reply read(ByteReader reader) {
@@ -100,7 +100,7 @@ public record Reply(
   }
 
   /** Returns this reply if it is no receipt. */
-  public Reply withHolder(Holder named) {
+  public Reply withHolding(Holding named) {
     return secret.length == 0 ? this : new Reply(kind, tokenCount, urgent, secret, named);
   }
 

@@ -19,6 +19,7 @@ import org.vikela.core.message.gossip.RumorLog;
 import org.vikela.core.message.gossip.Topic;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.IdIndex;
 import org.vikela.core.message.note.IdPrefix;
 import org.vikela.core.message.note.MessageTables;
@@ -147,7 +148,7 @@ public final class SecondReceipts implements Topic {
     }
     Member signer = Objects.requireNonNull(membership.findMember(second.signer()));
     Holder present = incarnations.getHolder(signer, second.facility());
-    Holder named = Objects.requireNonNullElse(rumor.getHolder(), present);
+    Holder named = Objects.requireNonNullElse(rumor.getHolding(), new Holding(present)).holder();
     return new Holder(signer.index(), present.incarnation(), named.joinedGeneration());
   }
 
@@ -203,22 +204,30 @@ public final class SecondReceipts implements Topic {
         : known;
   }
 
-  Rumor issueReceipt(NoteHeader header, byte[] receipt) {
+  /** Returns a valid second receipt for a note. It names this disk if {@code isHolder}. */
+  Rumor issueReceipt(NoteHeader header, byte[] receipt, boolean isHolder) {
     return issueReceipt(
         header.stream().sender(),
         header.stream().destination(),
         receipt,
-        header.priority() == Priority.URGENT);
+        header.priority() == Priority.URGENT,
+        isHolder ? receipts.getHoldings().createHolding(header) : null);
   }
 
-  /** Returns a valid second receipt for a note or attachment that this member and another have. */
+  /** Returns a valid second receipt for an attachment that this member and another have. */
   Rumor issueReceipt(int sender, int facility, byte[] receipt, boolean urgent) {
+    return issueReceipt(
+        sender, facility, receipt, urgent, receipts.getHoldings().createHolding(facility));
+  }
+
+  private Rumor issueReceipt(
+      int sender, int facility, byte[] receipt, boolean urgent, @Nullable Holding holding) {
     for (Rumor known : listRumors(receipt)) {
       if (SecondReceipt.decode(known.getContent()).isValid(membership)) {
         return known;
       }
     }
-    return startRumor(SecondReceipt.sign(membership, facility, receipt), sender, urgent);
+    return startRumor(SecondReceipt.sign(membership, facility, receipt), sender, urgent, holding);
   }
 
   /** Returns a sole receipt for a note that this device has as its facility's only member. */
@@ -230,14 +239,13 @@ public final class SecondReceipts implements Topic {
             header.stream().destination(),
             receipt),
         header.stream().sender(),
-        header.priority() == Priority.URGENT);
+        header.priority() == Priority.URGENT,
+        receipts.getHoldings().createHolding(header));
   }
 
-  private Rumor startRumor(SecondReceipt second, int sender, boolean urgent) {
-    Rumor rumor = new Rumor(second.encode(), sender, urgent);
-    if (membership.listRecipients(second.facility()).size() == 1) {
-      rumor.setHolder(receipts.getOwnHolder(second.facility()));
-    }
+  private Rumor startRumor(
+      SecondReceipt second, int sender, boolean urgent, @Nullable Holding holding) {
+    Rumor rumor = new Rumor(second.encode(), sender, urgent).setHolding(holding);
     rumor.addTokens(Receipts.getInitialTokenCount(rumor));
     applyReceipt(second, rumor);
     return rumor;
@@ -248,7 +256,7 @@ public final class SecondReceipts implements Topic {
     if (attachment == null) {
       applyNoteReceipt(second, rumor);
     } else if (rumor.getTarget() == membership.getSelf().index()) {
-      outbox.reportReplicated(attachment, second.facility());
+      outbox.reportReplicated(attachment, second.facility(), rumor.getHolding());
       rumor.markArrived();
     }
     if (log.add(rumor)) {
@@ -270,6 +278,7 @@ public final class SecondReceipts implements Topic {
     receipts.accept(first, 0);
     Copy copy = buffer.findCopy(first.getId());
     if (copy == null ? rumor.getTarget() == membership.getSelf().index() : buffer.isOwn(copy)) {
+      outbox.recordHolding(first.getHash(), rumor.getHolding());
       outbox.reportReplicated(first.getHash(), second.facility(), findSoleHolder(second, rumor));
       rumor.markArrived();
     } else if (copy != null

@@ -81,6 +81,8 @@ final class MessageJson {
     Replication replication = messages.findReplication(entry);
     if (replication != null) {
       json.put("replication", Json.formatEnum(replication));
+    }
+    if (entry.state() == OutboxState.DELIVERED) {
       json.put("loss_suspected", messages.isLossSuspected(entry));
     }
     UndeliverableReason reason = entry.reason();

@@ -1,0 +1,218 @@
+package org.vikela.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.identity.ProgramSettings;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.Attachment;
+import org.vikela.core.message.api.AttachmentState;
+import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.Replication;
+import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestDevice;
+
+/** A delivered note has a surviving holder, or its sender has a warning. The inboxes decide. */
+class SurvivingHolderTest extends FacilityFixture {
+  private static final Attachment PHOTO = TestAttachments.createPhoto("wound.jpg", 3_000);
+  private static final int STEP_COUNT = 40;
+
+  private final List<TestDevice> nurses = List.of(dayNurse, nightNurse, newNurse);
+  private final List<TestDevice> members = new ArrayList<>(List.of(dayNurse, nightNurse));
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("surviving_holder.seed_count", 25));
+  }
+
+  /** The clinic's nurses change, and {@code secondCarrier} is a clinic of one device. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyLostNoteWarnsAndTheNextReceiptEndsTheOtherWarnings(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<TestDevice> receivers = List.of(dayNurse, nightNurse, newNurse, secondCarrier);
+    Map<TestDevice, MemoryStore> backups = new HashMap<>();
+    List<Long> ids = new ArrayList<>();
+    for (int step = 0; step < STEP_COUNT; step++) {
+      TestDevice receiver = receivers.get(random.nextInt(receivers.size()));
+      switch (random.nextInt(12)) {
+        case 0, 1, 2, 3, 4 -> {
+          String address = receiver.equals(secondCarrier) ? receiver.getDeviceId() : CLINIC;
+          ids.add(
+              random.nextBoolean()
+                  ? TestAttachments.sendReferral(worker, address, PHOTO)
+                  : TestAttachments.sendReferral(worker, address));
+          network.runSessions(worker, receiver);
+        }
+        case 5, 6 -> {
+          int first = random.nextInt(nurses.size());
+          network.runSessions(
+              nurses.get(first), nurses.get((first + 1) % nurses.size()), carrier, worker);
+        }
+        case 7 -> backups.put(receiver, receiver.getStore().takeSnapshot());
+        case 8 -> {
+          NoteFixture.restoreAndBoot(
+              receiver, backups.getOrDefault(receiver, new MemoryStore()).takeSnapshot());
+        }
+        case 9 -> changeMembership(nurses.get(random.nextInt(nurses.size())));
+        case 10 -> sendNote(worker, "expires unseen", Priority.ROUTINE, Micros.SECOND);
+        default -> network.runFor(random.nextLong(12 * Micros.DAY));
+      }
+      network.runFor(Micros.MINUTE);
+    }
+    authority.pushRoster(network.getDevices().toArray(TestDevice[]::new));
+    meetInPairs(receivers);
+    ids.removeIf(id -> TestApp.getState(worker, id) != OutboxState.DELIVERED);
+
+    assertThat(ids).allMatch(id -> isHeldWhole(id) || isWarned(id), "has a holder or a warning");
+
+    sendNote("next");
+    TestApp.sendNote(worker, secondCarrier, "next");
+    meetInPairs(receivers);
+    for (long id : ids) {
+      boolean mayBeLost = isWarned(id) && findReplication(worker, id) != Replication.UNCONFIRMED;
+      assertThat(isHeldWhole(id) || isWarned(id)).as("holder or warning of %d", id).isTrue();
+      assertThat(isHeldWhole(id) && mayBeLost).as("false warning of %d", id).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmedNoteWarnsOnlyOnceBothHoldersAreLost(boolean firstHolderFirst) {
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse, nightNurse, dayNurse, worker);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    network.runFor(100 * Micros.DAY);
+
+    authority.revokeDevice(firstHolderFirst ? dayNurse : nightNurse, worker);
+    assertThat(isWarned(messageId)).isFalse();
+    authority.revokeDevice(firstHolderFirst ? nightNurse : dayNurse, worker);
+
+    assertThat(isWarned(messageId)).isTrue();
+  }
+
+  @Test
+  void successorsReceiptCoversALongHistoryAfterARestart() {
+    List<Long> ids = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      ids.add(sendNote("referral " + index));
+    }
+    network.runSessions(worker, dayNurse, nightNurse, worker);
+    addMember(newNurse);
+    network.runSessions(newNurse, dayNurse, newNurse, worker);
+    for (int index = 0; index < 2; index++) {
+      sendNote("later");
+      network.runSessions(worker, newNurse);
+      newNurse.boot();
+    }
+    worker.boot();
+
+    removeMember(dayNurse, worker);
+    removeMember(nightNurse, worker);
+
+    assertThat(ids).noneMatch(this::isWarned);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retractionThatARestoreLostCanBeRepeated(boolean isInBackup) {
+    long messageId = TestApp.sendNote(worker, secondCarrier, "referral");
+    network.runSessions(worker, secondCarrier);
+    MemoryStore earlyBackup = secondCarrier.getStore().takeSnapshot();
+    long retractionId = TestApp.retractNote(worker, messageId, "wrong patient");
+    network.runSessions(worker, secondCarrier);
+    NoteFixture.restoreAndBoot(
+        secondCarrier, isInBackup ? secondCarrier.getStore().takeSnapshot() : earlyBackup);
+
+    network.runSessions(worker, secondCarrier);
+    TestApp.sendNote(worker, secondCarrier, "next");
+    network.runSessions(worker, secondCarrier);
+    assertThat(findRetractionState(messageId))
+        .isEqualTo(isInBackup ? OutboxState.DELIVERED : OutboxState.UNDELIVERABLE);
+
+    long repeatId = TestApp.retractNote(worker, messageId, "wrong patient");
+    network.runSessions(worker, secondCarrier);
+
+    assertThat(repeatId == retractionId).isEqualTo(isInBackup);
+    assertThat(findRetractionState(messageId)).isEqualTo(OutboxState.DELIVERED);
+    assertThat(TestApp.getMessage(secondCarrier, messageId).retractionId()).isEqualTo(repeatId);
+  }
+
+  @Test
+  void retentionSparesAWarnedNoteUntilItIsDismissed() {
+    long messageId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse, worker);
+    addMember(newNurse);
+    removeMember(dayNurse);
+    removeMember(nightNurse);
+    authority.getAuthority().setSettings(new ProgramSettings(Micros.DAY / Micros.SECOND));
+    authority.pushRoster(worker);
+    network.runFor(30 * Micros.DAY);
+    assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isFalse();
+
+    worker.call(services -> services.messages().setDismissed(messageId, true));
+    network.runFor(Micros.DAY);
+
+    assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isTrue();
+  }
+
+  private void changeMembership(TestDevice nurse) {
+    if (!members.contains(nurse)) {
+      members.add(nurse);
+      addMember(nurse);
+    } else if (members.size() > 1) {
+      members.remove(nurse);
+      removeMember(nurse, members.get(0));
+    }
+  }
+
+  private void meetInPairs(List<TestDevice> receivers) {
+    for (int round = 0; round < 2; round++) {
+      network.runSessions(dayNurse, nightNurse, newNurse, dayNurse);
+      receivers.forEach(receiver -> network.runSessions(receiver, worker));
+    }
+  }
+
+  private boolean isHeldWhole(long messageId) {
+    return Stream.concat(members.stream(), Stream.of(secondCarrier))
+        .anyMatch(
+            device ->
+                TestApp.readInbox(device).stream()
+                    .filter(entry -> entry.message() != null)
+                    .filter(entry -> Objects.equals(entry.messageId(), messageId))
+                    .anyMatch(entry -> hasAttachments(device, entry)));
+  }
+
+  private static boolean hasAttachments(TestDevice device, InboxEntry entry) {
+    return device.read(
+        services ->
+            services.messages().getAttachments().listReceived(entry).items().stream()
+                .allMatch(item -> item.state() == AttachmentState.COMPLETE));
+  }
+
+  private boolean isWarned(long messageId) {
+    OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
+    return worker.read(services -> services.messages().isLossSuspected(entry));
+  }
+
+  private @Nullable OutboxState findRetractionState(long messageId) {
+    OutboxEntry entry = TestApp.getOutboxEntry(worker, messageId);
+    return worker.read(services -> services.messages().getRecalls().findRetractionState(entry));
+  }
+}

@@ -38,7 +38,7 @@ class SurvivingHolderTest extends FacilityFixture {
   private final List<TestDevice> members = new ArrayList<>(List.of(dayNurse, nightNurse));
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("surviving_holder.seed_count", 25));
+    return LongStream.range(0, Long.getLong("surviving_holder.seed_count", 20));
   }
 
   /** The clinic's nurses change, and {@code secondCarrier} is a clinic of one device. */

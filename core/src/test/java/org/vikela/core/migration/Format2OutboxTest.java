@@ -41,13 +41,13 @@ class Format2OutboxTest {
   }
 
   @Test
-  void warningStaysAndALaterWipeWarnsOfRecentNotesOnly() {
+  void warningStaysAndALaterWipeWarnsOfEveryNote() {
     upgradeWorker(SINGLE_MEMBER, LOST, SINGLE_MEMBER);
     assertThat(listWarnedIndexes()).containsExactly(2L);
 
     wipeNurse();
 
-    assertThat(listWarnedIndexes()).containsExactly(2L, 3L);
+    assertThat(listWarnedIndexes()).containsExactly(1L, 2L, 3L);
   }
 
   @Test
@@ -68,7 +68,7 @@ class Format2OutboxTest {
 
     upgradeWorker(SINGLE_MEMBER, SINGLE_MEMBER, SINGLE_MEMBER);
 
-    assertThat(listWarnedIndexes()).containsExactly(2L, 3L);
+    assertThat(listWarnedIndexes()).containsExactly(1L, 2L, 3L);
   }
 
   private void wipeNurse() {

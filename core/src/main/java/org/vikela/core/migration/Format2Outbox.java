@@ -118,9 +118,12 @@ final class Format2Outbox implements RowConverter {
     return claims;
   }
 
-  /** Release 0.4.0 stored a member's fence with no latest stamp, and warned of no note. */
+  /**
+   * Release 0.5.0 warned only within its window. Release 0.4.0 stored a member's fence with no
+   * latest stamp, and warned of no note.
+   */
   private static boolean isUnappliedFenceOf(FieldReader fence, long savedMicros) {
     long ageMicros = fence.getLong(FENCED_TAG, -1) - savedMicros;
-    return !fence.hasField(LATEST_STAMP_TAG) && ageMicros >= 0 && ageMicros < LOSS_WINDOW_MICROS;
+    return ageMicros >= (fence.hasField(LATEST_STAMP_TAG) ? LOSS_WINDOW_MICROS : 0);
   }
 }

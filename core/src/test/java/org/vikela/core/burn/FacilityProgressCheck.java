@@ -93,7 +93,7 @@ record FacilityProgressCheck(
           run.listMembers(),
           states);
       if (states.contains("absent") && !world.revoked.contains(note.sender)) {
-        checker.warnings.verifyLostNote(note);
+        checker.warnings.verifyLostNote(note, run.listMembers());
       } else if (!world.revoked.contains(note.sender)) {
         checker.warnings.countSurvivingNote(note);
       }

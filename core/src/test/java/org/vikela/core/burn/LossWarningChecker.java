@@ -2,6 +2,7 @@ package org.vikela.core.burn;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -67,12 +68,22 @@ final class LossWarningChecker {
         note);
   }
 
-  /** Checks a {@code note} that no member has, once its sender has met every member. */
-  void verifyLostNote(FacilityNote note) {
-    if (isDelivered(note)) {
-      world.countEvent("lost note warned");
-      world.assertTrue(isWarned(note), "a lost note has no warning", note);
+  /**
+   * Checks a {@code note} that no member has, once its sender has met every member. No news exists
+   * of a restore that its device has not detected, as in {@code SurvivingHolderTest}'s known issue.
+   */
+  void verifyLostNote(FacilityNote note, List<TestDevice> members) {
+    if (!isDelivered(note)) {
+      return;
     }
+    boolean warned = isWarned(note);
+    world.countEvent(warned ? "lost note warned" : "lost note on an unfenced image");
+    world.assertTrue(
+        warned
+            || members.stream()
+                .anyMatch(member -> note.holders.contains(member) && getDisk(member).stale),
+        "a lost note has no warning",
+        note);
   }
 
   /** Counts whether a {@code note} that every member has is warned of all the same. */

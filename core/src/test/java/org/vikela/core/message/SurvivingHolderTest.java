@@ -25,6 +25,7 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -152,6 +153,25 @@ class SurvivingHolderTest extends FacilityFixture {
     assertThat(repeatId == retractionId).isEqualTo(isInBackup);
     assertThat(findRetractionState(messageId)).isEqualTo(OutboxState.DELIVERED);
     assertThat(TestApp.getMessage(secondCarrier, messageId).retractionId()).isEqualTo(repeatId);
+  }
+
+  @Test
+  @ExpectedToFail(message = "warning of an undetected restore")
+  void noteThatAMembersUndetectedRestoreLostWarns() {
+    removeMember(nightNurse, worker, dayNurse);
+    members.remove(nightNurse);
+    Runnable restorer = NoteFixture.backUpWithCounter(dayNurse);
+    long messageId = sendNote("referral");
+    network.runSessions(worker, carrier, dayNurse, carrier, worker);
+    restorer.run();
+    wipeDevice(carrier);
+
+    sendNote("next");
+    network.runSessions(worker, secondCarrier, dayNurse, secondCarrier, worker);
+
+    assertThat(isHeldWhole(messageId) || isWarned(messageId))
+        .as("warning of an undetected restore")
+        .isTrue();
   }
 
   @Test

@@ -267,10 +267,10 @@ class SoleMemberTest extends FacilityFixture {
         MessageTables.RECEIPT,
         row -> {
           // The flags take two bytes, and the token count, the holder and its coverage follow.
-          assertThat(row).endsWith(dayNurse.getIndex(), 1, 0, 2, 0);
-          byte[] unnamed = Arrays.copyOf(row, row.length - 6);
+          assertThat(row).endsWith(dayNurse.getIndex(), 1, 4, 0);
+          byte[] unnamed = Arrays.copyOf(row, row.length - 5);
           unnamed[unnamed.length - 2] &= 63;
-          unnamed[unnamed.length - 1] = row[row.length - 6];
+          unnamed[unnamed.length - 1] = row[row.length - 5];
           return unnamed;
         });
     network.runSessions(carrier, worker);

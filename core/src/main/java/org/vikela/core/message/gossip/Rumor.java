@@ -74,7 +74,7 @@ public final class Rumor {
   static Rumor readFromStore(ByteReader reader) {
     Rumor rumor = read(reader, MAX_FLAGS | HOLDER_FLAG | DETAILS_FLAG);
     if ((rumor.flags & HOLDER_FLAG) != 0) {
-      Holding holding = new Holding(Holder.read(reader));
+      Holding holding = new Holding(Holder.readDisk(reader));
       rumor.holding = (rumor.flags & DETAILS_FLAG) == 0 ? holding : holding.readDetails(reader);
       rumor.flags = (byte) (rumor.flags & MAX_FLAGS);
     }
@@ -99,10 +99,10 @@ public final class Rumor {
       write(writer, 0, tokenCount);
     } else if (holding.hasDetails()) {
       write(writer, HOLDER_FLAG | DETAILS_FLAG, tokenCount);
-      holding.writeDetails(holding.holder().write(writer));
+      holding.writeDetails(holding.holder().writeDisk(writer));
     } else {
       write(writer, HOLDER_FLAG, tokenCount);
-      holding.holder().write(writer);
+      holding.holder().writeDisk(writer);
     }
   }
 

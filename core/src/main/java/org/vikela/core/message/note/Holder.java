@@ -9,7 +9,8 @@ import org.vikela.core.wire.ByteWriter;
  * incarnation}.
  *
  * @param joinedGeneration the generation of the facility's key when the member last joined. Each
- *     removal rotates that key, so this tells her membership from one after a readmission.
+ *     removal rotates that key, so this tells her membership from one after a readmission. It is 0
+ *     if an earlier release stored or relayed the receipt.
  */
 public record Holder(int deviceIndex, long incarnation, int joinedGeneration) {
 
@@ -17,14 +18,25 @@ public record Holder(int deviceIndex, long incarnation, int joinedGeneration) {
     this(deviceIndex, incarnation, 0);
   }
 
+  /** Reads the two fields that every release has. {@code joinedGeneration} is 0. */
+  public static Holder readDisk(ByteReader reader) {
+    return new Holder(reader.readBounded(Member.MAX_VERSION), reader.readVarint());
+  }
+
+  public ByteWriter writeDisk(ByteWriter writer) {
+    return writer.writeVarint(deviceIndex).writeVarint(incarnation);
+  }
+
+  /** Returns this holder with the {@code joinedGeneration} that {@code reader} has. */
+  public Holder readMembership(ByteReader reader) {
+    return new Holder(deviceIndex, incarnation, reader.readBounded(Member.MAX_VERSION));
+  }
+
   public static Holder read(ByteReader reader) {
-    return new Holder(
-        reader.readBounded(Member.MAX_VERSION),
-        reader.readVarint(),
-        reader.readBounded(Member.MAX_VERSION));
+    return readDisk(reader).readMembership(reader);
   }
 
   public ByteWriter write(ByteWriter writer) {
-    return writer.writeVarint(deviceIndex).writeVarint(incarnation).writeVarint(joinedGeneration);
+    return writeDisk(writer).writeVarint(joinedGeneration);
   }
 }

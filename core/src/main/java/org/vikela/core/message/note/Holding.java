@@ -25,6 +25,11 @@ public record Holding(Holder holder, @Nullable Holder colleague, byte[] coverage
   private static final int HOLDERS_TAG = 1;
   private static final int DETAILS_TAG = 2;
 
+  // The details start with these flags, below the length of the coverage.
+  private static final int COLLEAGUE_FLAG = 1;
+  private static final int MEMBERSHIP_FLAG = 2;
+  private static final int LENGTH_SHIFT = 2;
+
   public Holding(Holder holder) {
     this(holder, null, NO_COVERAGE);
   }
@@ -34,27 +39,37 @@ public record Holding(Holder holder, @Nullable Holder colleague, byte[] coverage
   }
 
   public boolean hasDetails() {
-    return colleague != null || coverage.length > 0;
+    return colleague != null || coverage.length > 0 || holder.joinedGeneration() > 0;
   }
 
-  /** Writes all but {@code holder}. */
+  /** Writes all but the holder's disk. */
   public ByteWriter writeDetails(ByteWriter writer) {
-    writer.writeVarint(2L * coverage.length + (colleague == null ? 0 : 1)).writeRaw(coverage);
+    int flags =
+        (colleague == null ? 0 : COLLEAGUE_FLAG)
+            | (holder.joinedGeneration() == 0 ? 0 : MEMBERSHIP_FLAG);
+    writer.writeVarint(coverage.length << LENGTH_SHIFT | flags).writeRaw(coverage);
+    if (holder.joinedGeneration() > 0) {
+      writer.writeVarint(holder.joinedGeneration());
+    }
     return colleague == null ? writer : colleague.write(writer);
   }
 
   /** Returns this holding with the details that {@code reader} has. */
   public Holding readDetails(ByteReader reader) {
-    int code = reader.readBounded(2 * Coverage.MAX_ENCODED_BYTES + 1);
-    byte[] encoded = reader.readRaw(code / 2);
+    int code = reader.readBounded(Coverage.MAX_ENCODED_BYTES << LENGTH_SHIFT);
+    byte[] encoded = reader.readRaw(code >> LENGTH_SHIFT);
     // A malformed coverage must fail here, and not in a later session of the note's sender.
     Coverage.decodeAll(encoded);
-    return new Holding(holder, code % 2 == 0 ? null : Holder.read(reader), encoded);
+    return new Holding(
+        (code & MEMBERSHIP_FLAG) == 0 ? holder : holder.readMembership(reader),
+        (code & COLLEAGUE_FLAG) == 0 ? null : Holder.read(reader),
+        encoded);
   }
 
   /**
    * Ends {@code record} with the holdings of its {@code items}, as two tagged fields of item
-   * indexes and values, which earlier releases skip. An empty field is omitted.
+   * indexes and values, which an earlier release skips if it does not know them. An empty field is
+   * omitted.
    */
   public static <T> ByteWriter writeTrailer(
       ByteWriter record, List<T> items, Function<T, @Nullable Holding> getter) {
@@ -63,7 +78,7 @@ public record Holding(Holder holder, @Nullable Holder colleague, byte[] coverage
     for (int index = 0; index < items.size(); index++) {
       Holding holding = getter.apply(items.get(index));
       if (holding != null) {
-        holding.holder.write(holders.writeVarint(index));
+        holding.holder.writeDisk(holders.writeVarint(index));
       }
       if (holding != null && holding.hasDetails()) {
         holding.writeDetails(details.writeVarint(index));
@@ -87,7 +102,7 @@ public record Holding(Holder holder, @Nullable Holder colleague, byte[] coverage
     }
     Map<Integer, Holding> holdings = new TreeMap<>();
     for (ByteReader section = fields.getSection(HOLDERS_TAG); section.hasRemaining(); ) {
-      holdings.put(section.readBounded(items.size() - 1), new Holding(Holder.read(section)));
+      holdings.put(section.readBounded(items.size() - 1), new Holding(Holder.readDisk(section)));
     }
     if (fields.hasField(DETAILS_TAG)) {
       for (ByteReader section = fields.getSection(DETAILS_TAG); section.hasRemaining(); ) {

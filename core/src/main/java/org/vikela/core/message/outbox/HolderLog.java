@@ -21,7 +21,7 @@ import org.vikela.core.wire.ByteWriter;
  * and the sequences of each own stream that each disk has.
  */
 public final class HolderLog {
-  /** A key starts with a holder. */
+  /** A key starts with a holder's disk. */
   private static final Table TABLE = new Table(1021, "receipt_holder");
 
   /** A key is a stream, and a row lists holders with their ranges. */
@@ -39,7 +39,7 @@ public final class HolderLog {
     this.transaction = transaction;
     transaction
         .getCommitted()
-        .scan(TABLE, (key, row) -> indexHolder(Holder.read(new ByteReader(key))));
+        .scan(TABLE, (key, row) -> indexHolder(Holder.readDisk(new ByteReader(key))));
   }
 
   /** Records that a receipt names {@code holder}, and returns whether its incarnation is news. */
@@ -47,7 +47,7 @@ public final class HolderLog {
     boolean isNews = holder.incarnation() > getIncarnation(holder.deviceIndex());
     if (isNews) {
       indexHolder(holder);
-      transaction.put(TABLE, holder.write(new ByteWriter()).toByteArray(), new byte[0]);
+      transaction.put(TABLE, holder.writeDisk(new ByteWriter()).toByteArray(), new byte[0]);
     }
     return isNews;
   }

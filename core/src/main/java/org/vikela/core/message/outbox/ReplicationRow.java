@@ -58,11 +58,12 @@ public record ReplicationRow(Level level, List<Claim> claims, boolean erasedByRe
     List<Claim> claims = new ArrayList<>();
     for (byte[] encoded : fields.listBytes(CLAIM_TAG)) {
       ByteReader claim = new ByteReader(encoded);
+      Part part = Part.values()[claim.readBounded(Part.values().length - 1)];
+      Holder disk = Holder.readDisk(claim);
       claims.add(
-          new Claim(
-              Part.values()[claim.readBounded(Part.values().length - 1)],
-              Holder.read(claim),
-              claim.hasRemaining() ? claim.readBounded(Integer.MAX_VALUE) : 0));
+          claim.hasRemaining()
+              ? new Claim(part, disk.readMembership(claim), claim.readBounded(Integer.MAX_VALUE))
+              : new Claim(part, disk));
     }
     return new ReplicationRow(level, claims, fields.getBoolean(ERASED_BY_RETENTION_TAG));
   }
@@ -71,9 +72,10 @@ public record ReplicationRow(Level level, List<Claim> claims, boolean erasedByRe
     FieldWriter fields = new FieldWriter(new ByteWriter().writeVarint(level.ordinal()));
     for (Claim claim : claims) {
       ByteWriter encoded = new ByteWriter().writeVarint(claim.part.ordinal());
-      claim.holder.write(encoded);
-      if (claim.position > 0) {
-        encoded.writeVarint(claim.position);
+      if (claim.holder.joinedGeneration() > 0 || claim.position > 0) {
+        claim.holder.write(encoded).writeVarint(claim.position);
+      } else {
+        claim.holder.writeDisk(encoded);
       }
       fields.writeBytes(CLAIM_TAG, encoded.toByteArray());
     }

@@ -74,16 +74,8 @@ public record Relay(
     SecondReceipts secondReceipts =
         new SecondReceipts(
             kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
-    SharedEntries entries =
-        new SharedEntries(
-            membership,
-            inbox,
-            (header, receipt) -> secondReceipts.issueReceipt(header, receipt, true));
+    SharedEntries entries = new SharedEntries(membership, inbox, secondReceipts::issueAsHolder);
     InboxLog inboxLog = inbox.getLog();
-    receipts
-        .getHoldings()
-        .setIndex(
-            new CoverageIndex(kernel.getTransaction(), inboxLog, attachments::lacksFragments));
     ReceivedAttachments fragments =
         createFragments(kernel, membership, attachments, inboxLog, entries);
     inboxLog.addAppendListener(compression::issueNotice);
@@ -143,6 +135,11 @@ public record Relay(
   }
 
   private void startTasks(Kernel kernel, Membership membership, NoteCipher cipher) {
+    receipts
+        .getHoldings()
+        .setIndex(
+            new CoverageIndex(
+                kernel.getTransaction(), inbox.getLog(), attachments::lacksFragments));
     inbox.getLog().addAppendListener(notices::announceFence);
     inbox
         .getLog()

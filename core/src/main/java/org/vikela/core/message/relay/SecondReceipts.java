@@ -204,6 +204,10 @@ public final class SecondReceipts implements Topic {
         : known;
   }
 
+  void issueAsHolder(NoteHeader header, byte[] receipt) {
+    issueReceipt(header, receipt, true);
+  }
+
   /** Returns a valid second receipt for a note. It names this disk if {@code isHolder}. */
   Rumor issueReceipt(NoteHeader header, byte[] receipt, boolean isHolder) {
     return issueReceipt(

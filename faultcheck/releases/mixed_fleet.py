@@ -354,7 +354,7 @@ class MixedFleet:
             with self.connect_nodes(clinic):
                 require(False, "the old release refuses the store")
         except ChildProcessError as error:
-            require("format version 3" in str(error), f"{error} names the format")
+            require("format version 4" in str(error), f"{error} names the format")
         digests = hash_files(clinic.data_directory / "store")
         require(digests == expected_digests, f"{digests} equals {expected_digests}")
 

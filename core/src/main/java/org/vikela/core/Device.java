@@ -21,6 +21,7 @@ import org.vikela.core.kernel.Timers;
 import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.migration.Format2Migration;
+import org.vikela.core.migration.Format3Migration;
 import org.vikela.core.platform.AuditEvent;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.platform.DeviceOutput;
@@ -280,6 +281,7 @@ public final class Device {
 
   private Features loadFeatures() {
     Format2Migration.migrateStore(platform, identity, settings, clock);
+    Format3Migration.migrateStore(platform.store());
     try {
       return loadFeatures(true);
     } catch (StoreFullException e) {

@@ -21,7 +21,7 @@ import org.vikela.core.wire.ByteReader;
 /** The services that every feature uses, and the commit that ends each step. */
 public final class Kernel {
   /** The version of the row encodings of every table in this library. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /** 2024-01-01, from which {@link #chooseCommitNumberAbove} counts wall time. */
   private static final long WALL_ORIGIN_MILLIS = 1_704_067_200_000L;

@@ -48,6 +48,14 @@ class ChangeFeedTest extends NoteFixture {
   }
 
   @Test
+  void cursorOfStoreFormat3RestartsTheReader() {
+    cursor = "1-0-7-3-0";
+
+    assertThat(readChangedIndexes()).containsExactly(1L, 2L, 3L);
+    assertThat(restarted).isTrue();
+  }
+
+  @Test
   void retractionChangesItsNote() {
     readChangedIndexes();
     TestApp.retractNote(sender, firstId, "wrong clinic");

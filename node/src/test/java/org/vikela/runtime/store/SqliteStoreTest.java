@@ -242,11 +242,11 @@ class SqliteStoreTest {
     SqliteStore.open(JdbcConnection.PORTS, directory).close();
     try (FilePort.Handle file =
         new SystemFiles().openFile(directory.resolve(Database.FILE_NAME), true)) {
-      DatabaseHeader.create(4, 0).writeCopies(file);
+      DatabaseHeader.create(5, 0).writeCopies(file);
     }
 
     assertThatThrownBy(() -> SqliteStore.open(JdbcConnection.PORTS, directory))
-        .hasMessageContaining("format version 4");
+        .hasMessageContaining("format version 5");
   }
 
   private static void putRange(Store store, int firstKey, int endKey, byte[] value) {

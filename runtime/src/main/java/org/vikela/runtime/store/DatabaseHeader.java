@@ -14,7 +14,7 @@ import org.vikela.runtime.store.port.FilePort;
  * overwritten, so a power loss leaves one whole. The file's first sector is a {@link
  * DowngradeGuard}.
  *
- * @param version 2 until the device has converted the rows of an earlier release
+ * @param version 2 or 3 until the device has converted the rows of an earlier release
  * @param fileId a random number in each of the file's nodes, which no stored value can imitate
  * @param generation the number of transactions
  * @param logSalt the salt of the log records that the database does not hold yet
@@ -22,7 +22,7 @@ import org.vikela.runtime.store.port.FilePort;
  */
 record DatabaseHeader(
     int version, long fileId, long generation, long logSalt, @Nullable NodePointer root) {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** The copies are not adjacent, since flash often loses two sectors together. */
   private static final int[] COPY_SECTORS = {1, 3};

@@ -10,8 +10,8 @@ import org.vikela.runtime.store.port.FilePort;
 
 /**
  * The first sector of a database: a read-only SQLite file of one page, whose format version makes
- * releases up to 0.5.0 refuse the store. They would take any other content for damage, and replace
- * it. Sections 1.3, 1.6 and 2.1 of SQLite's file format give the layout.
+ * earlier releases refuse the store. They would take any other content for damage, and replace it.
+ * Sections 1.3, 1.6 and 2.1 of SQLite's file format give the layout.
  */
 final class DowngradeGuard {
   private static final int PAGE_BYTES = 512;
@@ -45,7 +45,7 @@ final class DowngradeGuard {
     return page.array();
   }
 
-  /** Declares a view in place of the table from which 0.4.0 and 0.5.0 read their header. */
+  /** Declares a view in place of the table from which formats 2 and 3 read their header. */
   private static byte[] encodeSchemaRecord() {
     ByteWriter header = new ByteWriter();
     new FieldWriter(header).writeVarint(Format2Header.VERSION_TAG, DatabaseHeader.FORMAT_VERSION);

@@ -10,9 +10,9 @@ import org.vikela.runtime.store.port.FilePort;
 import org.vikela.runtime.store.port.StorePorts;
 
 /**
- * Replaces the SQLite database of releases 0.4.0 and 0.5.0 by a {@link Database} with the same rows
- * and log salt. The log and the chunk files stay as they are. It needs space for the new file,
- * which the old repair reserve holds.
+ * Replaces the SQLite database of formats 2 and 3 by a {@link Database} with the same rows and log
+ * salt. The log and the chunk files stay as they are. It needs space for the new file, which the
+ * old repair reserve holds.
  */
 record Format2Converter(StorePorts ports, Path directory) {
   private static final String SQLITE_MAGIC = "SQLite format 3\0";

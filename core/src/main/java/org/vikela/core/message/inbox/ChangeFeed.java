@@ -28,6 +28,9 @@ final class ChangeFeed {
   private static final Pattern CURSOR_FORMAT =
       Pattern.compile("(\\d{1,18})-(\\d)-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
+  /** A cursor that a reader stored before the upgrade to store format 4, and that restarts it. */
+  private static final Pattern FORMAT_3_CURSOR = Pattern.compile("\\d{1,18}(-\\d{1,18}){4}");
+
   /**
    * A reader's position.
    *
@@ -110,9 +113,12 @@ final class ChangeFeed {
   /** Reads at most {@code limit} positions or changes. */
   InboxChanges listChanges(String after, int limit, RecordTable records, InboxView view) {
     long entryCount = records.getCount();
+    boolean outdated = FORMAT_3_CURSOR.matcher(after).matches();
     Cursor cursor =
-        after.equals(InboxChanges.START_CURSOR) ? createStartCursor() : Cursor.parse(after);
-    boolean restarted = !isInHistory(cursor, limit);
+        outdated || after.equals(InboxChanges.START_CURSOR)
+            ? createStartCursor()
+            : Cursor.parse(after);
+    boolean restarted = outdated || !isInHistory(cursor, limit);
     if (restarted) {
       cursor = createStartCursor();
     }

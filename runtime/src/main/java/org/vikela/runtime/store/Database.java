@@ -268,11 +268,12 @@ final class Database implements Closeable {
       next = transaction.writeNodes();
       file.getHandle().syncContent();
     } catch (IOException e) {
+      IOException failure = file.classifyFailure(e);
       sectors.endTransaction(false);
       // On a full disk, the space that the transaction took is what commits need.
       file.getHandle()
           .truncate(Math.min(file.getHandle().getLength(), SectorMap.toBytes(fileSectorCount)));
-      throw e;
+      throw failure;
     }
     try {
       next.writeCopies(file.getHandle());

@@ -27,8 +27,9 @@ final class DatabaseCreator {
           .createSuccessor(header.version(), header.logSalt(), builder.finishTree())
           .writeFirstSectors(file.getHandle());
     } catch (IOException e) {
+      IOException failure = DiskSpace.classifyFailure(files, directory, e);
       files.deleteFile(stagingFile);
-      throw e;
+      throw failure;
     }
     files.moveFile(stagingFile, directory.resolve(Database.FILE_NAME));
     files.syncDirectory(directory);

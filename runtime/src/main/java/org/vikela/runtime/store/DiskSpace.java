@@ -52,12 +52,23 @@ final class DiskSpace {
   void claimSpace(Operation operation) throws IOException {
     try {
       operation.run();
-    } catch (DamagedFileException e) {
-      throw e;
     } catch (IOException e) {
-      // An IOException has no error number, and its message depends on the locale.
-      throw files.getUsableBytes(directory) < FULL_DISK_MARGIN_BYTES ? new DiskFullException(e) : e;
+      throw classifyFailure(files, directory, e);
     }
+  }
+
+  /**
+   * Returns a {@link DiskFullException} if the disk is full, and otherwise {@code failure}. An
+   * operation that frees space after a failure must call this first.
+   */
+  static IOException classifyFailure(FilePort files, Path directory, IOException failure) {
+    if (failure instanceof DamagedFileException || failure instanceof DiskFullException) {
+      return failure;
+    }
+    // An IOException has no error number, and its message depends on the locale.
+    return files.getUsableBytes(directory) < FULL_DISK_MARGIN_BYTES
+        ? new DiskFullException(failure)
+        : failure;
   }
 
   /** Like {@link #claimSpace}, but releases the reserve and tries again on a full disk. */

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.runtime.store.port.FilePort;
@@ -21,13 +22,22 @@ final class NodeFile implements Closeable {
   private static final long MAX_CACHE_BYTES =
       Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  private final FilePort files;
+  private final Path directory;
   private final FilePort.Handle file;
   private final SectorMap sectors = new SectorMap();
   private final Map<Integer, TreeNode> nodesBySector = new LinkedHashMap<>(16, 0.75f, true);
   private long cachedBytes;
 
   NodeFile(FilePort files, Path path) throws IOException {
+    this.files = files;
+    directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
     file = files.openFile(path, true);
+  }
+
+  /** See {@link DiskSpace#classifyFailure}. */
+  IOException classifyFailure(IOException failure) {
+    return DiskSpace.classifyFailure(files, directory, failure);
   }
 
   FilePort.Handle getHandle() {

@@ -21,7 +21,7 @@ import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
 
 /**
- * Converts a store from format 2 to format 3 in place, so it needs space only for the rows that
+ * Converts a store from format 2 to format 4 in place, so it needs space only for the rows that
  * change. The converters' writes are staged first; one commit then changes the format, and later
  * ones apply the writes. A crash before that commit repeats the conversion, and one after it
  * continues with the remaining writes. The old rows and the staged ones are erased with the next
@@ -58,8 +58,7 @@ public final class Format2Migration {
   }
 
   /**
-   * Brings the store of {@code platform} to format 3. For a store that has it, this costs two
-   * reads.
+   * Converts the store of {@code platform} if it has format 2. Otherwise this costs two reads.
    *
    * @throws StoreFullException if the store lacks space; a later call continues, and nothing is
    *     lost
@@ -127,7 +126,7 @@ public final class Format2Migration {
     byte[] header = store.get(COMMIT_HEADER, KEY);
     boolean isFormat2 =
         header != null
-            ? header[0] < Kernel.FORMAT_VERSION
+            ? header[0] <= 2
             : new LostRows(store).affectsAny(COMMIT_HEADER) && !hasRowInNewTable();
     return isFormat2 ? Phase.CONVERTING : Phase.FINISHED;
   }

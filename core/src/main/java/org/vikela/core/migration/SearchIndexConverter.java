@@ -3,11 +3,11 @@ package org.vikela.core.migration;
 import org.vikela.core.platform.Table;
 
 /**
- * Drops the search digests of format 2, which have another encoding. The host indexes the notes
- * again.
+ * Drops the search digests of formats 2 and 3, which have another encoding. The host indexes the
+ * notes again.
  */
 final class SearchIndexConverter implements RowConverter {
-  private static final Table SEARCH_INDEX = new Table(69, "search_index");
+  static final Table SEARCH_INDEX = new Table(69, "search_index");
 
   @Override
   public void convertRows(Conversion conversion) {

@@ -70,7 +70,7 @@ class Format2DamageTest extends StoreDamageFixture {
     }
   }
 
-  /** Releases 0.4.0 and 0.5.0 open a database with these calls, and 0.3.0 by its user version. */
+  /** Formats 2 and 3 open a database with these calls, and 0.3.0 by its user version. */
   @Test
   void upgradedDatabaseTellsEarlierReleasesItsVersionAndRefusesTheirWrites() throws IOException {
     new FaultyDisk(1).openStore(directory).close();
@@ -82,8 +82,8 @@ class Format2DamageTest extends StoreDamageFixture {
       byte[] header = connection.queryRows("SELECT value FROM header WHERE id = 1").get(0)[0];
       assertThat(Checksums.isIntact(header)).isTrue();
       assertThat(new FieldReader(Arrays.copyOf(header, header.length - 4)).getVarint(1))
-          .isEqualTo(3);
-      assertThat(connection.queryLong("PRAGMA user_version")).isEqualTo(3);
+          .isEqualTo(4);
+      assertThat(connection.queryLong("PRAGMA user_version")).isEqualTo(4);
       assertThatThrownBy(() -> connection.executeStatement("CREATE TABLE entry (key)"))
           .isInstanceOf(IOException.class);
     }

@@ -14,6 +14,7 @@ import org.vikela.core.app.FormArchive;
 import org.vikela.core.cache.CachePolicy;
 import org.vikela.core.discovery.Discovery;
 import org.vikela.core.discovery.EnergyUse;
+import org.vikela.core.discovery.Neighbor;
 import org.vikela.core.discovery.Neighborhood;
 import org.vikela.core.file.catalog.ChangeListing;
 import org.vikela.core.file.catalog.Title;
@@ -342,7 +343,12 @@ public final class FileLibrary {
    * Returns the keys of the copies that have another known custodian, the safest to evict first.
    */
   public List<Long> listReplicatedKeys() {
-    return files.getCustody().listReplicatedKeys(index -> neighborhood.findNeighbor(index) != null);
+    return files.getCustody().listReplicatedKeys(this::getHeardMicros);
+  }
+
+  private long getHeardMicros(int memberIndex) {
+    Neighbor neighbor = neighborhood.findNeighbor(memberIndex);
+    return neighbor == null ? Long.MIN_VALUE : neighbor.getLastSeenMicros();
   }
 
   private FileInfo announceIfMissing(FileId id) {

@@ -1,6 +1,7 @@
 package org.vikela.core.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.vikela.core.file.FileFixture.CHUNK_BYTES;
 import static org.vikela.core.file.FileFixture.assertContent;
 import static org.vikela.core.file.FileFixture.assertRefused;
@@ -198,7 +199,8 @@ class DistrictCatalogTest {
     network.runSessions(amina, siayaClinic);
     amina.boot();
 
-    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).isEmpty();
+    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).as("the national page").hasSize(1);
+    assertThat(listIds(amina)).isEmpty();
     assertThat(FileFixture.listRows(amina, FileFixture.COPIES)).isEmpty();
     assertThat(amina.read(Services::files).isCatalogConfirmed()).isTrue();
 
@@ -208,6 +210,62 @@ class DistrictCatalogTest {
 
     assertThat(getState(amina, file)).isEqualTo(FileState.COMPLETE);
     assertThat(getInfo(amina, file).unconfirmed()).isFalse();
+  }
+
+  @Test
+  void movedDeviceHearsOfRetractionsFromItsNewDistrict() {
+    TestFile withdrawn = fixture.publishFile(siayaClinic, 1_000, "dosage.pdf");
+    TestFile replaced = fixture.publishFile(siayaClinic, 1_000, "rota.pdf");
+    network.runSessions(amina, siayaClinic, office);
+    moveDevice(amina, "Busia");
+    callFiles(office, files -> files.withdrawFile(withdrawn.id(), null, "Wrong dose"));
+    fixture.publishFile(siayaClinic, 1_000, "rota.pdf");
+
+    network.runSessions(siayaClinic, office, juma, amina);
+
+    for (int bootCount = 0; bootCount < 2; bootCount++) {
+      assertThat(getState(amina, withdrawn)).isEqualTo(FileState.WITHDRAWN);
+      assertThat(getState(amina, replaced)).isEqualTo(FileState.OUTDATED);
+      amina.boot();
+    }
+    assertThat(listIds(juma)).isEmpty();
+  }
+
+  @Test
+  void nationalCopyOfAWithdrawalDoesNotEndItsReinstatement() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000, "dosage.pdf");
+    network.runSessions(siayaClinic, office);
+    callFiles(office, files -> files.withdrawFile(file.id()));
+    network.runSessions(office, siayaClinic);
+    fixture.reinstateFile(siayaClinic, file, "dosage.pdf", null);
+
+    network.runSessions(office, juma, amina, siayaClinic, amina);
+
+    assertContent(amina, file);
+  }
+
+  @Test
+  void officesNewVersionReplacesOnlyItsDistrictsTitleOfThatName() {
+    TestFile siaya = replaceAtOffice(siayaClinic);
+    TestFile busia = replaceAtOffice(busiaClinic);
+    fixture.publishFile(office, busia, "contacts.txt");
+
+    network.runSessions(amina, office, juma);
+
+    assertThat(getState(amina, siaya).isLive()).isTrue();
+    assertThat(listIds(amina)).doesNotContain(busia.id());
+    assertThat(getState(juma, busia).isLive()).isTrue();
+    assertThatThrownBy(() -> fixture.publishFile(office, 1_000, "contacts.txt"))
+        .hasMessageContaining("for several districts");
+  }
+
+  private TestFile replaceAtOffice(TestDevice clinic) {
+    TestFile first = fixture.publishFile(clinic, 1_000, "contacts.txt");
+    network.runSessions(clinic, office);
+    return fixture.publishFile(
+        office,
+        fixture.createFile(1_000),
+        new PublishOptions("contacts.txt", PublishOptions.NO_EXPIRY, 1_000, first.id()));
   }
 
   @Test
@@ -227,7 +285,8 @@ class DistrictCatalogTest {
           return services;
         });
 
-    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).isEmpty();
+    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).as("the national page").hasSize(1);
+    assertThat(listIds(amina)).isEmpty();
     assertThat(amina.read(Services::files).isCatalogConfirmed()).isTrue();
   }
 

@@ -231,6 +231,23 @@ class FlashDamageTest {
   }
 
   @Test
+  void publicationOfANeighborRanksBeforeATitleThatItOnlyHolds() {
+    FileFixture village = new FileFixture(3, DeviceSettings.DEFAULT);
+    TestDevice clinic = village.getDevice(1);
+    TestDevice worker = village.getDevice(2);
+    TestFile rare = village.publishFile(village.getDevice(0), 4 * CHUNK_BYTES);
+    FileFixture.requestFile(worker, rare);
+    village.network.runSessions(village.getDevice(0), clinic, worker, village.getDevice(0));
+    TestFile common = village.publishFile(clinic, 3 * CHUNK_BYTES);
+    village.network.runSessions(clinic, worker, clinic);
+    callFiles(
+        worker,
+        files ->
+            assertThat(files.listReplicatedKeys())
+                .containsExactly(common.id().word0(), rare.id().word0()));
+  }
+
+  @Test
   void refusedIncomingNoteEvictsACopyInCustody() {
     custodian.getStore().fillUntilChunkDeleted();
     TestApp.sendNote(holder, custodian, "referral", Priority.URGENT);

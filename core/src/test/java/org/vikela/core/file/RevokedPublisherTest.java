@@ -8,6 +8,8 @@ import static org.vikela.core.file.FileFixture.copyCatalog;
 import static org.vikela.core.file.FileFixture.getState;
 import static org.vikela.core.file.FileFixture.getStatus;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -118,6 +120,45 @@ class RevokedPublisherTest {
     authority.pushRoster(holder);
 
     assertContent(holder, fixture.publishFile(holder, 6_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendedWithdrawalEndsNoOtherNameOfAReinstatedTitle(boolean arrivesLast) {
+    fixture.publishFile(publisher, chart, "first.png");
+    fixture.publishFile(publisher, chart, "second.png");
+    copyCatalog(publisher, stolen);
+    callFiles(stolen, files -> files.withdrawFile(chart.id()));
+
+    copyCatalog(stolen, publisher);
+    fixture.reinstateFile(publisher, chart, "first.png", null);
+    authority.revokeDevice(stolen);
+    authority.signCut(stolen, carrier);
+    authority.pushRoster(publisher, worker);
+    List<byte[]> pages = new ArrayList<>(FileFixture.exportCatalog(publisher));
+    if (!arrivesLast) {
+      Collections.reverse(pages);
+    }
+
+    pages.forEach(page -> FileFixture.importPage(worker, page));
+
+    for (TestDevice device : List.of(publisher, worker)) {
+      assertThat(device.read(Services::files).listFiles()).allMatch(file -> file.state().isLive());
+    }
+  }
+
+  @Test
+  void deliveredTitleIsNeededAgainOnceItsWithdrawalIsSuspended() {
+    FileFixture.requestFile(worker, chart);
+    network.runSessions(publisher, worker);
+    callFiles(stolen, files -> files.withdrawFile(chart.id()));
+    network.runSessions(stolen, worker);
+    revokeWithCut();
+
+    network.getRadio().startUplink(worker, publisher);
+    network.runFor(Micros.HOUR);
+
+    assertContent(worker, chart);
   }
 
   @Test

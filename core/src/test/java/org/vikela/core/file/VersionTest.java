@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.file.FileFixture.TestFile;
+import org.vikela.core.file.model.Alert;
+import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
@@ -220,6 +222,24 @@ class VersionTest {
 
     assertThat(getState(publisher, notice)).isEqualTo(FileState.EXPIRED);
     assertThat(getInfo(publisher, absent).requestState()).isEqualTo(RequestState.EXPIRED);
+  }
+
+  @Test
+  void downtimeThatAPeerProvesCountsTowardsAnAlertsExpiry() {
+    FileFixture.callFiles(
+        publisher, files -> files.getAlerts().sendAlert("Cholera", Audience.EVERYONE, Micros.DAY));
+    network.runSessions(publisher, holder);
+    network.runFor(2 * Micros.HOUR);
+    network.runSessions(publisher, holder);
+    holder.crash();
+    network.runFor(8 * Micros.DAY);
+    holder.boot();
+
+    network.runSessions(publisher, holder);
+
+    assertThat(holder.read(services -> services.files()).getAlerts().listAlerts())
+        .map(Alert::state)
+        .containsExactly(Alert.State.EXPIRED);
   }
 
   /** Publishes a version of which the holder gets the catalog entry only. */

@@ -44,6 +44,7 @@ public final class Catalog {
   private final OwnVersions ownVersions = new OwnVersions(this::getTitle, this::isOwnLog);
   private final Requirements requirements = new Requirements(titles, versions);
   private final Map<ScopeSet, TitleIndex> indexes = new HashMap<>();
+  private final Map<FileId, List<HashedEntry>> pendingCopies = new HashMap<>();
   private final Set<Scope> removedScopes = new HashSet<>();
   private long changeCount;
   private Consumer<Title> listener = title -> {};
@@ -222,9 +223,11 @@ public final class Catalog {
 
   /** Returns whether some device may have seen {@code title} end, even if it is live here. */
   public boolean mayHaveEnded(Title title) {
-    return title.hasRetractions()
-        || title.hadLifetime()
-        || suspensions.countRetractions(title.getId()) > 0;
+    return title.hasRetractions() || title.hadLifetime() || hasSuspendedRetraction(title);
+  }
+
+  public boolean hasSuspendedRetraction(Title title) {
+    return suspensions.countRetractions(title.getId()) > 0;
   }
 
   /** Returns whether a later entry must tell if, or in favour of what, {@code title} has ended. */
@@ -297,11 +300,15 @@ public final class Catalog {
   }
 
   private void onDowntimeProved() {
-    if (nextExpiryMicros != Long.MAX_VALUE) {
+    boolean titlesExpire = nextExpiryMicros != Long.MAX_VALUE;
+    if (titlesExpire || !alerts.listLiveLengths(kernel.getClock().getAgeMicros()).isEmpty()) {
       List<HashedEntry> entries = new ArrayList<>();
       logs.getHeads().keySet().forEach(log -> entries.addAll(logs.listEntries(log)));
       entries.removeIf(
-          entry -> logs.getSuspensions().isSuspended(entry.log(), entry.getSequence()));
+          entry ->
+              suspensions.isSuspended(entry.log(), entry.getSequence())
+                  || entry.entry().statement() instanceof RetractionCopy
+                  || !(titlesExpire || entry.entry().statement() instanceof AlertStatement));
       applyEntries(entries);
     }
   }
@@ -311,6 +318,11 @@ public final class Catalog {
     if (suspended.entry().statement() instanceof TitleStatement statement) {
       Title title = findTitle(statement.descriptor().id());
       if (title != null) {
+        title.setSuspendedListings(
+            suspensions.listListings(title.getId()), kernel.getClock().getAgeMicros());
+        changeCount++;
+        scheduleExpiry(title);
+        withdrawnTitles.onTitleChanged(title);
         listener.accept(title);
       }
     }
@@ -328,17 +340,12 @@ public final class Catalog {
     changeCount++;
     if (entry.statement() instanceof TitleStatement statement) {
       Listing listing = Listing.fromStatement(log, statement, entry.expiryMicros());
-      if (!listing.getScope().equals(log.getScope())) {
-        // The listing's devices would disagree on it, as only some of them replicate this log.
-        return;
-      }
-      if (listing.isRetracted()) {
-        withdrawnTitles.onListingRetracted(listing, hashed.getHash());
-      }
-      if (listing.getPublisherIndex() == ownIndex) {
-        ownVersions.addListing(listing, hashed.getSequence(), entry.expiryMicros());
-      }
-      applyListing(listing, changed);
+      applyStatement(listing, hashed, hashed.getSequence(), changed);
+      applyCopies(listing.getId(), changed);
+    } else if (entry.statement() instanceof RetractionCopy copy) {
+      FileId id = copy.retraction().descriptor().id();
+      pendingCopies.computeIfAbsent(id, key -> new ArrayList<>()).add(hashed);
+      applyCopies(id, changed);
     } else if (entry.statement() instanceof Assignment assignment) {
       assignments.addAssignment(log, assignment);
     } else if (entry.statement() instanceof AlertStatement alert) {
@@ -350,6 +357,38 @@ public final class Catalog {
         withdrawnTitles.onAlertWithdrawn(alert.id(), log, hashed.getHash());
       }
     }
+  }
+
+  /** Applies the copied retractions of title {@code id} whose district lists it on this device. */
+  private void applyCopies(FileId id, Set<Title> changed) {
+    Title title = findTitle(id);
+    List<HashedEntry> pending = pendingCopies.get(id);
+    for (int index = 0; title != null && pending != null && index < pending.size(); index++) {
+      HashedEntry hashed = pending.get(index);
+      RetractionCopy copy = (RetractionCopy) Objects.requireNonNull(hashed.entry().statement());
+      Listing listing = copy.toListing(hashed.log(), hashed.entry().expiryMicros());
+      if (title.getScopes().contains(listing.getScope())) {
+        pending.remove(index--);
+        if (!title.hasStatement(listing.getStatementKey())) {
+          applyStatement(listing, hashed, Integer.MAX_VALUE, changed);
+        }
+      }
+    }
+  }
+
+  private void applyStatement(
+      Listing listing, HashedEntry hashed, int sequence, Set<Title> changed) {
+    if (!listing.getScope().equals(listing.signer().getScope())) {
+      // The listing's devices would disagree on it, as only some of them replicate this log.
+      return;
+    }
+    if (listing.isRetracted()) {
+      withdrawnTitles.onListingRetracted(listing, hashed.getHash());
+    }
+    if (listing.getPublisherIndex() == ownIndex) {
+      ownVersions.addListing(listing, sequence, hashed.entry().expiryMicros());
+    }
+    applyListing(listing, changed);
   }
 
   private void applyListing(Listing listing, Set<Title> changed) {
@@ -373,6 +412,8 @@ public final class Catalog {
 
   private Title addTitle(FileDescriptor descriptor) {
     Title title = new Title(titles.size(), descriptor, kernel.getSettings().fileScale());
+    title.setSuspendedListings(
+        suspensions.listListings(title.getId()), kernel.getClock().getAgeMicros());
     titles.add(title);
     keyOrder.addKey(title.getKey(), title.getSlot());
 

@@ -191,7 +191,7 @@ public final class CatalogSigner {
             .map(Listing::getStatementKey)
             .collect(Collectors.toList());
     boolean titleWithdrawn = replacedBy == null && remainingKeys.isEmpty();
-    logs.appendStatement(
+    logs.appendRetraction(
         scope,
         new TitleStatement(
             descriptor,
@@ -232,7 +232,7 @@ public final class CatalogSigner {
     Listing source = publication != null ? publication : ended;
     // A withdrawal of the whole title also ends the listings that it does not name.
     boolean named = end.ttlMicros() == 0 || end.replacedBy() != null;
-    logs.appendStatement(
+    logs.appendRetraction(
         ended.getScope(),
         new TitleStatement(
             end.descriptor(),

@@ -71,6 +71,9 @@ public final class ChangeListing {
    */
   private CatalogChange describeEntry(Arrival arrival, Map<FileId, String> names) {
     Statement statement = arrival.entry().entry().statement();
+    if (statement instanceof RetractionCopy copy) {
+      statement = copy.retraction();
+    }
     if (statement instanceof TitleStatement title) {
       Kind kind = title.ttlMicros() == 0 ? Kind.WITHDRAW : Kind.PUBLISH;
       String name = title.labels().name();

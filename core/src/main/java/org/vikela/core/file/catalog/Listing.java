@@ -186,9 +186,9 @@ public record Listing(
     return withdrawalCount;
   }
 
-  /** Ends a live listing whose signer knew fewer than {@code withdrawalCount} withdrawals. */
-  Listing applyWithdrawals(long withdrawalCount) {
-    return isLive() && statement.withdrawalCount() < withdrawalCount
+  /** Ends a live listing whose signer did not know a withdrawal of the whole title. */
+  Listing applyWithdrawal() {
+    return isLive()
         ? new Listing(
             log,
             signer,

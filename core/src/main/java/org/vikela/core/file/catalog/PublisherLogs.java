@@ -258,6 +258,15 @@ public final class PublisherLogs {
     appendStatement(scope, statement, 0);
   }
 
+  /** Signs the end of a listing, and copies a district's to the national log. */
+  void appendRetraction(Scope scope, TitleStatement retraction) {
+    appendStatement(scope, retraction);
+    if (!scope.isNational()) {
+      long logNonce = Objects.requireNonNull(ownLogs.get(scope)).nonce();
+      appendStatement(Scope.NATION, new RetractionCopy(logNonce, retraction));
+    }
+  }
+
   /** Adds {@code extensionMicros} to the entry's expiry, which is not signed. */
   void appendStatement(Scope scope, Statement statement, long extensionMicros) {
     LogId ownLog = ownLogs.computeIfAbsent(scope, this::createLog);

@@ -6,11 +6,12 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /** What a publisher signs. It is encoded as tagged fields, of which one identifies the kind. */
-sealed interface Statement permits TitleStatement, Assignment, AlertStatement {
+sealed interface Statement permits TitleStatement, Assignment, AlertStatement, RetractionCopy {
   int DESCRIPTOR_TAG = 1;
   int TTL_TAG = 4;
   int ASSIGNED_ID_TAG = 16;
   int ALERT_ID_TAG = 17;
+  int RETRACTION_TAG = 22;
 
   /** Returns null for a later release's kind of statement, which is only relayed. */
   static @Nullable Statement read(FieldReader fields) {
@@ -18,6 +19,8 @@ sealed interface Statement permits TitleStatement, Assignment, AlertStatement {
       return TitleStatement.read(fields);
     } else if (fields.hasField(ASSIGNED_ID_TAG)) {
       return Assignment.read(fields);
+    } else if (fields.hasField(RETRACTION_TAG)) {
+      return RetractionCopy.read(fields);
     }
     return fields.hasField(ALERT_ID_TAG) ? AlertStatement.read(fields) : null;
   }

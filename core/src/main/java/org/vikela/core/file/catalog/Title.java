@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.content.FileLayout;
 import org.vikela.core.file.model.FileId;
@@ -43,6 +44,9 @@ public final class Title {
 
   /** The latest live statement of each publisher's name, including those that have ended since. */
   private final List<Listing> publications = new ArrayList<>();
+
+  /** The keys of the statements about this title that a cut suspends. */
+  private Set<Long> suspendedKeys = Set.of();
 
   private List<Scope> scopes = List.of();
   private boolean hadLifetime;
@@ -256,9 +260,7 @@ public final class Title {
 
   /** Returns whether the whole title was withdrawn without the knowledge of a listing's signer. */
   boolean isWithdrawnAfter(Listing listing) {
-    return listing.statement().withdrawalCount()
-            < Listing.getMaxWithdrawalCount(listings, listing.getScope())
-        || findUnknownWithdrawal(listing) != null;
+    return impliesWithdrawal(listings, listing) || findUnknownWithdrawal(listing) != null;
   }
 
   /**
@@ -325,6 +327,28 @@ public final class Title {
     return expiryMicros;
   }
 
+  /** Restores the listings that only a {@code suspended} withdrawal had ended. */
+  void setSuspendedListings(List<Listing> suspended, long ageMicros) {
+    if (suspended.isEmpty()) {
+      return;
+    }
+    suspendedKeys = suspended.stream().map(Listing::getStatementKey).collect(Collectors.toSet());
+    List<Listing> updated = new ArrayList<>(listings);
+    for (Listing publication : publications) {
+      updated.replaceAll(
+          listing ->
+              listing.isWithdrawn()
+                      && listing.statement().equals(publication.statement())
+                      && listing.signer().equals(publication.signer())
+                  ? publication.applyExpiry(ageMicros)
+                  : listing);
+    }
+    if (!updated.isEmpty()) {
+      updated.sort(LISTING_PRECEDENCE);
+      setListings(updated);
+    }
+  }
+
   void expireListings(long ageMicros) {
     List<Listing> updated = new ArrayList<>(listings);
     updated.replaceAll(listing -> listing.applyExpiry(ageMicros));
@@ -339,15 +363,33 @@ public final class Title {
       List<Listing> stated = List.copyOf(updated);
       updated.replaceAll(
           listing ->
-              listing.applyWithdrawals(
-                  findUnknownWithdrawal(listing) == null
-                      ? Listing.getMaxWithdrawalCount(stated, listing.getScope())
-                      : Long.MAX_VALUE));
+              findUnknownWithdrawal(listing) != null || impliesWithdrawal(stated, listing)
+                  ? listing.applyWithdrawal()
+                  : listing);
       updated.sort(LISTING_PRECEDENCE);
     }
     listings = List.copyOf(updated);
     live = getMainListing().isLive();
     listingMissing = !live && listings.stream().anyMatch(this::impliesMissingListing);
+  }
+
+  /**
+   * Returns whether the signer of one of {@code stated} knew a withdrawal that the signer of {@code
+   * listing} did not. It may not have arrived yet, but must not be suspended.
+   */
+  private boolean impliesWithdrawal(List<Listing> stated, Listing listing) {
+    TitleStatement statement = listing.statement();
+    for (Listing other : stated) {
+      if (other.statement().withdrawalCount() > statement.withdrawalCount()
+          && other.getScope().coversScope(listing.getScope())) {
+        List<Long> keys = new ArrayList<>(other.statement().knownWithdrawalKeys());
+        keys.removeAll(statement.knownWithdrawalKeys());
+        if (keys.isEmpty() || !suspendedKeys.containsAll(keys)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private @Nullable Listing findUnknownWithdrawal(Listing listing) {
@@ -375,10 +417,11 @@ public final class Title {
           && !listing.signer().isVersion1();
     }
     return !isWithdrawnAfter(listing)
-        && !statement.remainingListingKeys().stream().allMatch(this::hasStatement);
+        && !statement.remainingListingKeys().stream()
+            .allMatch(key -> hasStatement(key) || suspendedKeys.contains(key));
   }
 
-  private boolean hasStatement(long statementKey) {
+  boolean hasStatement(long statementKey) {
     for (long known : statementKeys) {
       if (known == statementKey) {
         return true;

@@ -250,12 +250,17 @@ public final class CatalogEditor {
    */
   Scope selectScope(FileId id, PublishOptions options) {
     endedVersions.requireCurrentPredecessor(id, options);
-    Scope scope =
-        scopes.selectListingScope(
-            id,
-            listInheritanceSources(id, options).stream()
-                .map(Predecessor::listing)
-                .collect(Collectors.toList()));
+    List<Listing> sources =
+        listInheritanceSources(id, options).stream()
+            .map(Predecessor::listing)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Title known = catalog.findTitle(id);
+    Listing renewed =
+        known == null ? null : known.findListing(membership.getSelf().index(), options.name());
+    if (sources.isEmpty() && renewed != null && renewed.isLive() && isOwnListing(renewed)) {
+      sources.add(renewed);
+    }
+    Scope scope = scopes.selectListingScope(id, sources);
     VillageSet stated = findStatedVillages(options);
     if (stated != null) {
       audiences.requireReachable(stated, List.of(scope));
@@ -343,6 +348,13 @@ public final class CatalogEditor {
         }
       }
     }
+    List<FileId> otherIds =
+        scopes.listOtherScopesTitles(
+            successorId,
+            options,
+            predecessors.stream().map(Predecessor::listing).collect(Collectors.toList()),
+            this::isOwnListing);
+    predecessors.removeIf(predecessor -> otherIds.contains(predecessor.title().getId()));
     return predecessors;
   }
 

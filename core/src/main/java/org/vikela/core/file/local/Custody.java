@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.vikela.core.cache.CustodyEvidence;
@@ -67,20 +67,33 @@ public final class Custody {
 
   /**
    * Returns the keys of the copies that have another known custodian, from the least likely to be
-   * the last: those with a custodian whose roster index {@code isInRange} accepts, then those with
-   * two, and then those with the newest evidence.
+   * the last: those with a custodian in range, then those with two, and then those with the newest
+   * evidence. Of the custodians in range, the last heard counts most, and a publisher more than
+   * another, since no full disk takes a publisher's copy.
+   *
+   * @param heardMicros by roster index, when a neighbor was last heard; else {@link Long#MIN_VALUE}
    */
-  public List<Long> listReplicatedKeys(IntPredicate isInRange) {
-    Predicate<Custodian> inRange = custodian -> isInRange.test(custodian.memberIndex());
+  public List<Long> listReplicatedKeys(IntToLongFunction heardMicros) {
     return copies.getAll().stream()
         .filter(copy -> countCustodians(copy) > 0)
         .sorted(
-            Comparator.comparing((Copy copy) -> countCustodians(copy, inRange) > 0)
+            Comparator.comparingLong((Copy copy) -> getLastHeardMicros(copy, heardMicros, false))
+                .thenComparingLong(copy -> getLastHeardMicros(copy, heardMicros, true))
                 .thenComparing(copy -> countCustodians(copy) >= CUSTODIAN_COUNT)
                 .thenComparingLong(copy -> evidence.getNewestMicros(copy.getTitle().getSlot()))
                 .reversed())
         .map(copy -> copy.getTitle().getKey())
         .collect(Collectors.toList());
+  }
+
+  private long getLastHeardMicros(
+      Copy copy, IntToLongFunction heardMicros, boolean publishersOnly) {
+    return evidence.listCustodians(copy.getTitle().getSlot()).stream()
+        .mapToInt(Custodian::memberIndex)
+        .filter(index -> !publishersOnly || copy.getTitle().findListing(index) != null)
+        .mapToLong(heardMicros)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** Returns the custodians of {@code title} that this device knows, itself included. */

@@ -111,6 +111,9 @@ final class EndedCopies {
       alerts.reviewTitle(title, copies::isWhole);
       if (copy.isWhole()) {
         formArchiver.archiveIfForm(title);
+        if (title.hasRetractions()) {
+          requests.markDeliveryRetracted(title.getId());
+        }
       }
       if (catalog.getLogs().getSuspensions().isRetained(title.getId())) {
         copies.detachCopy(copy);

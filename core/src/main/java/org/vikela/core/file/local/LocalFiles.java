@@ -2,6 +2,7 @@ package org.vikela.core.file.local;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +32,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
 
@@ -236,6 +238,16 @@ public final class LocalFiles implements ContentWriter.Listener {
     for (Title title : titles) {
       demands.add(Demand.createOwn(title.getSlot(), title.getKey(), ownIndex, 0, Long.MAX_VALUE));
     }
+    if (demands.size() > MAX_ANNOUNCED_COUNT) {
+      demands.removeIf(demand -> space.findObstacle(catalog.getTitle(demand.slot())) != null);
+    }
+    if (demands.size() > MAX_ANNOUNCED_COUNT) {
+      // The oldest may be for titles that no peer has, so the others take turns by the hour.
+      int fixedCount = MAX_ANNOUNCED_COUNT / 2;
+      List<Demand> others = demands.subList(fixedCount, demands.size());
+      long hourCount = clock.getAgeMicros() / Micros.HOUR;
+      Collections.rotate(others, (int) -(hourCount * fixedCount % others.size()));
+    }
     return new ArrayList<>(demands.subList(0, Math.min(MAX_ANNOUNCED_COUNT, demands.size())));
   }
 
@@ -400,6 +412,12 @@ public final class LocalFiles implements ContentWriter.Listener {
     } else if (own != null && copy != null && copy.isPublished()) {
       copies.commitFlag(copy, Copy.Flag.PUBLISHED, false);
       transaction.audit(new FileEvent.PublicationEnded(title.getId(), own.state()));
+    }
+    if (title.isLive()
+        && requests.takeRetractedDelivery(title.getId())
+        && !copies.isWhole(title)
+        && catalog.hasSuspendedRetraction(title)) {
+      copies.commitFlag(copies.getOrCreateCopy(title), Copy.Flag.NEEDED, true);
     }
     endedCopies.reviewCopies(title);
     List<Title> unsettled = new ArrayList<>(unresolvedTitles);

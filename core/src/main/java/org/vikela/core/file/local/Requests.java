@@ -39,6 +39,9 @@ public final class Requests {
   /** Absent from a migrated row, which precedes every recorded outage. */
   private static final int RENEWED_TAG = 1;
 
+  /** Present if a withdrawal or replacement has deleted the delivered file. */
+  private static final int RETRACTED_TAG = 2;
+
   /** A delivered file is not evicted for this long, so that the app can read it. */
   private static final long DELIVERY_HOLD_MICROS = Micros.DAY;
 
@@ -51,7 +54,15 @@ public final class Requests {
    * @param renewedMicros when the expiry was set; downtime after this brings it forward
    */
   private record Request(
-      RequestState state, long openedMicros, long expiryMicros, long renewedMicros) {}
+      RequestState state,
+      long openedMicros,
+      long expiryMicros,
+      long renewedMicros,
+      boolean retracted) {
+    Request(RequestState state, long openedMicros, long expiryMicros, long renewedMicros) {
+      this(state, openedMicros, expiryMicros, renewedMicros, false);
+    }
+  }
 
   private final Kernel kernel;
   private final Catalog catalog;
@@ -160,6 +171,34 @@ public final class Requests {
             && clock.getAgeMicros() < ended.expiryMicros() + DELIVERY_HOLD_MICROS;
   }
 
+  /**
+   * Records that a retraction, which a cut may suspend, has deleted the file if it was delivered.
+   */
+  void markDeliveryRetracted(FileId id) {
+    setRetracted(id, true);
+  }
+
+  /** Clears the mark of {@link #markDeliveryRetracted}, and returns whether it was set. */
+  boolean takeRetractedDelivery(FileId id) {
+    return setRetracted(id, false);
+  }
+
+  private boolean setRetracted(FileId id, boolean retracted) {
+    Request ended = endedRequests.get(id);
+    if (ended == null || ended.state() != RequestState.COMPLETE || ended.retracted() == retracted) {
+      return false;
+    }
+    saveRequest(
+        id,
+        new Request(
+            ended.state(),
+            ended.openedMicros(),
+            ended.expiryMicros(),
+            ended.renewedMicros(),
+            retracted));
+    return true;
+  }
+
   Set<FileId> getEndedIds() {
     return Collections.unmodifiableSet(endedRequests.keySet());
   }
@@ -223,17 +262,24 @@ public final class Requests {
 
   private static Request decodeRequest(byte[] row) {
     ByteReader reader = new ByteReader(row);
+    RequestState state = RequestState.valueOf(reader.readString());
+    long openedMicros = reader.readVarint();
+    long expiryMicros = reader.readVarint();
+    FieldReader fields = new FieldReader(reader);
     return new Request(
-        RequestState.valueOf(reader.readString()),
-        reader.readVarint(),
-        reader.readVarint(),
-        new FieldReader(reader).getVarint(RENEWED_TAG, 0));
+        state,
+        openedMicros,
+        expiryMicros,
+        fields.getVarint(RENEWED_TAG, 0),
+        fields.hasField(RETRACTED_TAG));
   }
 
   private void saveRequest(FileId id, Request request) {
     ByteWriter row = new ByteWriter().writeString(request.state().name());
     row.writeVarint(request.openedMicros()).writeVarint(request.expiryMicros());
-    new FieldWriter(row).writeVarint(RENEWED_TAG, request.renewedMicros());
+    new FieldWriter(row)
+        .writeVarint(RENEWED_TAG, request.renewedMicros())
+        .writeNonZero(RETRACTED_TAG, request.retracted() ? 1 : 0);
     transaction.put(TABLE, id.toBytes(), row.toByteArray());
     indexRequest(id, request);
     scheduleExpiry();

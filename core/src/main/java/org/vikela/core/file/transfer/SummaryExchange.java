@@ -232,6 +232,10 @@ final class SummaryExchange {
       demand.removeUnstated(peerIndex, statedSlots);
     }
     BitSet satisfiedSlots = (BitSet) summary.held().clone();
+    // A peer also serves the partial copies that it still requests.
+    summary.demands().stream()
+        .filter(news -> news.ageHours() == 0)
+        .forEach(news -> satisfiedSlots.clear(news.slot()));
     if (uplink) {
       // Requesters' tags collide, and this peer may be a site's only supplier.
       satisfiedSlots.andNot(demand.listAwaitedByOthers(peerIndex));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,21 @@ class CutCommandTest {
     runOnClinic(0, "cut", "office", "--keep-all", "--except", "2", "--discard");
     assertThat(listNames()).containsExactly("chart.pdf");
     assertThat(runOnClinic(0, "push")).doesNotContain("Suspended", "Signed");
+  }
+
+  @Test
+  void restoredLaptopSignsNoFirstCutBesideTheOneOnTheDevice() throws Exception {
+    Path rosterFile = program.getDirectory().resolve("roster.bin");
+    byte[] backup = Files.readAllBytes(rosterFile);
+    runProgram(0, "revoke", "office");
+    runOnClinic(0, "cut", "office", "--keep", "0");
+    program.rollBackRoster(backup);
+    runProgram(0, "enroll", "mercy", "grace", "joy", "--village=Kisian");
+    runProgram(0, "revoke", "office");
+
+    assertThat(runOnClinic(0, "push")).doesNotContain("Signed a cut");
+
+    assertThat(listNames()).isEmpty();
   }
 
   @ParameterizedTest

@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Roster;
+import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.CapturedRelease;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -71,6 +73,27 @@ class EarlierProgramTest {
     assertThat(members)
         .doesNotContain("CONFLICTS")
         .isEqualTo(runCommand(0, "program", "list", fork));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, open", "false, unconfirmed"})
+  void invitationsInAnEarlierTrailerSurviveARevocation(boolean hasFile, String expectedState)
+      throws Exception {
+    Path directory = program.getDirectory();
+    new CapturedRelease("8622837a").extractProgram(directory);
+    Files.deleteIfExists(ProgramDirectory.getStateFile(directory, ".invitations"));
+    if (!hasFile) {
+      Files.delete(directory.resolve("invitations.json"));
+    }
+
+    runCommand(0, "program", "merge", directory.resolve("fork"), directory);
+    runCommand(0, "program", "revoke", directory, "neema");
+
+    // The invitation is open for a year after the capture, and then expired.
+    assertThat(runCommand(0, "program", "invitations", directory))
+        .containsPattern("halima.*(expired|" + expectedState + ")")
+        .doesNotContain("pendo");
+    assertThat(directory.resolve("invitations.json")).doesNotExist();
   }
 
   private byte[] readFacilityKey() throws Exception {

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.vikela.core.identity.CatalogCut.State;
 
 /**
  * Derives each handset's {@link CatalogCut} from a roster. The latest whole cut since the handset's
- * last grant of the right to publish is in force. Replacement alone ends no right.
+ * last grant of the right to publish is in force. Of concurrent cuts, only what each keeps applies.
+ * Replacement alone ends no right.
  */
 public final class CatalogCuts {
   private final Roster roster;
@@ -30,13 +32,15 @@ public final class CatalogCuts {
 
   CatalogCut getCut(int index, long generation, Standing standing) {
     State missingState = getMissingState(index, generation, standing);
-    List<RosterEntry> parts = missingState == State.NONE ? List.of() : listParts(index, generation);
-    if (parts.isEmpty()) {
+    List<List<RosterEntry>> cuts =
+        missingState == State.NONE ? List.of() : listCuts(index, generation);
+    if (cuts.isEmpty()) {
       return new CatalogCut(missingState);
     }
-    Set<Long> hashes = new HashSet<>();
-    parts.forEach(entry -> hashes.addAll(getPart(entry).hashes()));
-    return new CatalogCut(getPart(parts.get(0)).isFinal() ? State.FINAL : State.SIGNED, hashes);
+    Set<Long> hashes = collectHashes(cuts.get(0));
+    cuts.stream().skip(1).forEach(parts -> hashes.retainAll(collectHashes(parts)));
+    boolean isFinal = cuts.stream().allMatch(parts -> getPart(parts.get(0)).isFinal());
+    return new CatalogCut(isFinal ? State.FINAL : State.SIGNED, hashes);
   }
 
   /** Returns the latest entry of each handset that has lost the right to publish, by index. */
@@ -58,12 +62,19 @@ public final class CatalogCuts {
     return handsets;
   }
 
+  /** Returns the {@link #listFormerPublishers} that have no signed cut. */
+  public List<Member> listPublishersWithoutCut() {
+    List<Member> handsets = listFormerPublishers();
+    handsets.removeIf(handset -> getCut(handset.index(), handset.generation()).isSigned());
+    return handsets;
+  }
+
   /** Returns the entries from which another device derives the same cut. */
   public List<RosterEntry> listProof(int index, long generation) {
     List<RosterEntry> entries = roster.listEntries(index);
     int grantVersion = getGrantVersion(index, generation);
     entries.removeIf(entry -> entry.getMember().version() <= grantVersion && !isRevocation(entry));
-    entries.addAll(listParts(index, generation));
+    listCuts(index, generation).forEach(entries::addAll);
     return roster.addProofs(entries);
   }
 
@@ -109,10 +120,12 @@ public final class CatalogCuts {
                 .anyMatch(entry -> entry.getMember().grantsPublishing(generation)));
   }
 
-  /** Returns the entries of the cut in force, the last first, or none. */
-  private List<RosterEntry> listParts(int index, long generation) {
+  /** Returns the entries of each whole cut that no other supersedes. */
+  private List<List<RosterEntry>> listCuts(int index, long generation) {
     int grantVersion = getGrantVersion(index, generation);
-    List<RosterEntry> entries = roster.getState().readProgramGraph().listEntries();
+    EntryGraph graph = roster.getState().readProgramGraph();
+    List<RosterEntry> entries = graph.listEntries();
+    Map<Long, List<RosterEntry>> cutsByLastId = new HashMap<>();
     Map<Long, Map<Integer, RosterEntry>> partsByCut = new HashMap<>();
     for (int offset = entries.size() - 1; offset >= 0; offset--) {
       RosterEntry entry = entries.get(offset);
@@ -122,11 +135,21 @@ public final class CatalogCuts {
             partsByCut.computeIfAbsent(part.cutId(), id -> new LinkedHashMap<>());
         parts.putIfAbsent(part.partIndex(), entry);
         if (parts.size() == part.partCount()) {
-          return new ArrayList<>(parts.values());
+          List<RosterEntry> cut = new ArrayList<>(parts.values());
+          cutsByLastId.put(cut.get(0).getId(), cut);
+          partsByCut.remove(part.cutId());
         }
       }
     }
-    return List.of();
+    return graph.listLatest(entry -> cutsByLastId.containsKey(entry.getId())).stream()
+        .map(entry -> Objects.requireNonNull(cutsByLastId.get(entry.getId())))
+        .collect(Collectors.toList());
+  }
+
+  private static Set<Long> collectHashes(List<RosterEntry> parts) {
+    Set<Long> hashes = new HashSet<>();
+    parts.forEach(entry -> hashes.addAll(getPart(entry).hashes()));
+    return hashes;
   }
 
   /** An edit that only repeats the right is no grant, so one that is concurrent undoes no cut. */

@@ -59,6 +59,7 @@ public final class DelegationIssuer {
       }
       keptCount += ids.size();
     }
+    new VoidRepair(signer, members).withdrawRepeatedGrants();
     rotateFacilityKeys();
     return keptCount;
   }

@@ -93,7 +93,7 @@ final class EntryGraph {
       return List.of(field.apply(entries.get(heads.nextSetBit(0))));
     }
     List<T> values = entries.stream().map(field).collect(Collectors.toList());
-    BitSet changes = selectMaximal(entries.size(), offset -> isChange(offset, values, initial));
+    BitSet changes = selectMaximal(entries.size(), findChanges(values, initial)::get);
     return changes.isEmpty()
         ? List.of(initial)
         : select(changes).stream().map(field).collect(Collectors.toList());
@@ -119,6 +119,15 @@ final class EntryGraph {
     return select(found);
   }
 
+  /** Returns the latest of the entries that change {@code flag} and that {@code filter} accepts. */
+  List<RosterEntry> listLatestChanges(Predicate<RosterEntry> flag, Predicate<RosterEntry> filter) {
+    BitSet changes =
+        findChanges(entries.stream().map(flag::test).collect(Collectors.toList()), false);
+    return select(
+        selectMaximal(
+            entries.size(), offset -> changes.get(offset) && filter.test(entries.get(offset))));
+  }
+
   /** Returns the highest version of an entry that sets {@code flag}, or 0. */
   int findLastSetVersion(Predicate<RosterEntry> flag) {
     List<Boolean> values = entries.stream().map(flag::test).collect(Collectors.toList());
@@ -128,6 +137,25 @@ final class EntryGraph {
       }
     }
     return 0;
+  }
+
+  /** An entry that joins branches changes nothing by repeating the latest change among them. */
+  private <T> BitSet findChanges(List<T> values, T initial) {
+    BitSet changes = new BitSet();
+    for (int offset = 0; offset < entries.size(); offset++) {
+      boolean isChange = isChange(offset, values, initial);
+      if (isChange && parents.get(offset).cardinality() > 1) {
+        BitSet known = ancestors.get(offset);
+        BitSet latest =
+            selectMaximal(offset, earlier -> known.get(earlier) && changes.get(earlier));
+        T value = values.get(offset);
+        isChange =
+            latest.isEmpty()
+                || latest.stream().anyMatch(earlier -> !values.get(earlier).equals(value));
+      }
+      changes.set(offset, isChange);
+    }
+    return changes;
   }
 
   private <T> boolean isChange(int offset, List<T> values, T initial) {

@@ -26,15 +26,16 @@ public record IdClaims(Roster roster) {
     String id = party.enrolment().deviceId();
     Member former = roster.findMember(party.index());
     Member present = findMember(id);
-    if (former != null
-        && present != null
-        && !describeOwner(former.enrolment(), former.isFacility())
-            .equals(describeOwner(present.enrolment(), present.isFacility()))) {
+    if (former != null && present != null && !hasSameOwner(former, present)) {
       throw new RequestRejectedException(
           Reason.CONFLICT,
           String.format(
-              "the earlier note is from or to '%s', and device_id '%s' now belongs to '%s'",
-              former.enrolment().name(), id, present.enrolment().name()));
+              "the earlier note is from or to '%s' in %s, and device_id '%s' now belongs to '%s' in %s",
+              former.enrolment().name(),
+              former.enrolment().village(),
+              id,
+              present.enrolment().name(),
+              present.enrolment().village()));
     }
   }
 
@@ -61,13 +62,13 @@ public record IdClaims(Roster roster) {
         .orElse(null);
   }
 
-  /** Returns whether {@code deviceId} is in force for two names, and so may mean two workers. */
+  /** Returns whether {@code deviceId} is in force for two owners. */
   boolean isAmbiguous(String deviceId) {
     List<Member> claims = listClaims(deviceId);
     return claims.size() > 1
         && selectRightful(claims).stream()
                 .filter(claim -> !claim.revoked())
-                .map(claim -> describeOwner(claim.enrolment(), claim.isFacility()))
+                .map(claim -> describeOwner(claim.enrolment()))
                 .distinct()
                 .count()
             > 1;
@@ -96,12 +97,17 @@ public record IdClaims(Roster roster) {
     return false;
   }
 
-  /** Returns what tells two holders of one id apart. A facility's name is its id by default. */
-  static String describeOwner(Enrolment enrolment, boolean isFacility) {
+  /**
+   * Returns what tells two holders of one id apart. Ids that are made from names collide with
+   * those.
+   */
+  static String describeOwner(Enrolment enrolment) {
     return Names.getComparisonKey(
-        isFacility
-            ? String.join("/", enrolment.name(), enrolment.village(), enrolment.district())
-            : enrolment.name());
+        String.join("/", enrolment.name(), enrolment.village(), enrolment.district()));
+  }
+
+  static boolean hasSameOwner(Member first, Member second) {
+    return describeOwner(first.enrolment()).equals(describeOwner(second.enrolment()));
   }
 
   /** Returns the state of {@code deviceId} at each of its indexes, in the order of those. */

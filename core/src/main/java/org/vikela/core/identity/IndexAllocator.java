@@ -50,8 +50,7 @@ final class IndexAllocator {
 
   /** Facilities with one id are one only if their names and locations agree too. */
   int allocateFacilityIndex(Enrolment facility) {
-    return allocateIndex(
-        hashName(facility.deviceId() + "\n" + IdClaims.describeOwner(facility, true)));
+    return allocateIndex(hashName(facility.deviceId() + "\n" + IdClaims.describeOwner(facility)));
   }
 
   int allocateVillageIndex(String comparisonKey, int villageCount, IntPredicate isFree) {

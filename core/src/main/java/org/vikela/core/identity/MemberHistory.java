@@ -12,7 +12,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Villages.Village;
 
 /**
  * What the entries at one index state together about a device or a facility. Immutable.
@@ -36,8 +38,6 @@ final class MemberHistory {
 
   /** The {@code entry} that has ended a moved handset at its other index. */
   record LinkedEnd(RosterEntry entry, Standing standing) {}
-
-  private record Village(int index, String name) {}
 
   private final EntryGraph graph;
   private final List<RosterEntry> otherClaims;
@@ -325,9 +325,7 @@ final class MemberHistory {
   private Member mergeEntries() {
     Member keyed = keyEntry.getMember();
     Member latest = graph.listHeads().get(0).getMember();
-    Village village =
-        graph.getValue(
-            entry -> new Village(entry.getMember().villageIndex(), getEnrolment(entry).village()));
+    Village village = mergeVillage();
     Enrolment enrolment =
         new Enrolment(
             keyed.enrolment().deviceId(),
@@ -351,6 +349,19 @@ final class MemberHistory {
         enrolment,
         keyed.isFacility() ? mergeFacility(revoked) : null,
         latest.delegationId());
+  }
+
+  /** A renaming keeps the village's index, and so does not compete with a move. */
+  private Village mergeVillage() {
+    int index = graph.getValue(entry -> entry.getMember().villageIndex());
+    Function<RosterEntry, Village> field = entry -> Village.of(entry.getMember());
+    return Stream.concat(
+            graph.listValues(field, field.apply(graph.listEntries().get(0))).stream(),
+            graph.listLatest(entry -> entry.getMember().villageIndex() == index).stream()
+                .map(field))
+        .filter(village -> village.index() == index)
+        .findFirst()
+        .get();
   }
 
   /** Of a concurrent addition and removal, the removal wins. */

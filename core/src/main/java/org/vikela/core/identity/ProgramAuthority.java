@@ -275,7 +275,7 @@ public final class ProgramAuthority {
 
   /**
    * Resolves the conflicts of an id in favour of {@code kept}, one of its {@link #listEnrolments}.
-   * The others are retired, and it joins the facilities of those with its name.
+   * The others are retired, and it joins the facilities of those with its name and location.
    */
   public Member keepEnrolment(Member kept) {
     retireOtherEnrolments(kept);
@@ -355,9 +355,7 @@ public final class ProgramAuthority {
 
   private void retireOtherEnrolments(Member kept) {
     for (Member other : listOtherEnrolments(kept)) {
-      boolean isSameWorker =
-          Names.getComparisonKey(other.enrolment().name())
-              .equals(Names.getComparisonKey(kept.enrolment().name()));
+      boolean isSameWorker = IdClaims.hasSameOwner(other, kept);
       for (Member facility : roster.listFacilities(other.index())) {
         if (isSameWorker && kept.isActiveDevice() && mayChange(facility)) {
           FacilityDraft draft = new FacilityDraft(roster, facility);

@@ -15,7 +15,9 @@ public record RosterConflict(Kind kind, String deviceId) {
   public enum Kind {
     /** The id got the index of another, so its handset has stopped until a laptop moves it. */
     SHARED_INDEX,
-    /** The id is in force twice with different names, so new notes to it are refused. */
+    /**
+     * The id is in force twice with different names or locations, so new notes to it are refused.
+     */
     AMBIGUOUS_ID,
     /** The id is in force twice, and only its latest enrolment gets new notes. */
     DUPLICATE_ID,
@@ -48,7 +50,7 @@ public record RosterConflict(Kind kind, String deviceId) {
           stoppedIds.add(id);
         }
       }
-      Kind kind = history.getMember().revoked() ? null : findHandsetConflict(history);
+      Kind kind = history.getMember().revoked() ? null : findHandsetConflict(roster, history);
       if (kind != null) {
         conflicts.add(new RosterConflict(kind, history.getMember().enrolment().deviceId()));
       }
@@ -129,7 +131,7 @@ public record RosterConflict(Kind kind, String deviceId) {
         .anyMatch(entry -> entry.getKeys().getId() == keys.getId());
   }
 
-  private static @Nullable Kind findHandsetConflict(MemberHistory history) {
+  private static @Nullable Kind findHandsetConflict(Roster roster, MemberHistory history) {
     Member member = history.getMember();
     List<RosterEntry> unseen = member.isFacility() ? List.of() : history.listUnseenEntries();
     if (unseen.stream().anyMatch(entry -> entry.getMember().revoked())) {
@@ -141,11 +143,27 @@ public record RosterConflict(Kind kind, String deviceId) {
                     || entry.getMember().generation() == member.generation())) {
       return Kind.CONCURRENT_REPLACEMENT;
     }
-    // A later valid entry shows that its signer has decided.
     return history.listCutEntries().stream()
             .map(RosterEntry::getMember)
-            .anyMatch(cut -> cut.withdrawsHandset(member) && cut.version() >= member.version())
+            .anyMatch(
+                cut ->
+                    cut.withdrawsHandset(member)
+                        && cut.generation() >= member.generation()
+                        && !isConfirmedAfter(roster, history, cut))
         ? Kind.VOID_WITHDRAWAL
         : null;
+  }
+
+  /** Only a confirmation that follows the laptop's revocation shows that its signer has decided. */
+  private static boolean isConfirmedAfter(Roster roster, MemberHistory history, Member cut) {
+    int revocationVersion =
+        roster.getDelegations().listCutEntries(cut.delegationId()).stream()
+            .mapToInt(entry -> entry.getMember().version())
+            .min()
+            .orElse(0);
+    return history.getGraph().listEntries().stream()
+        .filter(RosterEntry::isConfirmation)
+        .anyMatch(
+            entry -> entry.getMember().version() > Math.max(revocationVersion, cut.version()));
   }
 }

@@ -1,10 +1,14 @@
 package org.vikela.core.identity;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.vikela.core.identity.Villages.Village;
 
@@ -59,6 +63,9 @@ public final class RosterMerger {
    */
   public List<String> repairRoster() {
     new CollisionRepair(signer, members, allocator).repairCollisions();
+    if (signer.findDelegation() == null) {
+      new VoidRepair(signer, members).withdrawRepeatedGrants();
+    }
     repairVillages();
     signMergedDevices();
     List<String> facilityIds = new ArrayList<>();
@@ -130,22 +137,48 @@ public final class RosterMerger {
     }
   }
 
+  /**
+   * Maps all names that one village has had to the same one: that of the resident who has had the
+   * most, since the others have missed a renaming.
+   */
+  private Map<Village, Village> collectRenames(List<Member> residents) {
+    Map<Member, Set<Village>> namesByResident = new LinkedHashMap<>();
+    for (Member resident : residents) {
+      if (!roster.hasOneEntry(resident)) {
+        namesByResident.put(
+            resident,
+            roster.listEntries(resident.index()).stream()
+                .map(entry -> Village.of(entry.getMember()))
+                .filter(former -> former.index() == resident.villageIndex())
+                .collect(Collectors.toCollection(LinkedHashSet::new)));
+      }
+    }
+    Map<Village, Village> renames = new HashMap<>();
+    namesByResident.entrySet().stream()
+        .sorted(
+            Comparator.<Map.Entry<Member, Set<Village>>>comparingInt(
+                    named -> -named.getValue().size())
+                .thenComparingInt(named -> -named.getKey().version()))
+        .forEach(
+            named -> {
+              Village present =
+                  named.getValue().stream()
+                      .map(renames::get)
+                      .filter(Objects::nonNull)
+                      .findFirst()
+                      .orElse(Village.of(named.getKey()));
+              named.getValue().forEach(former -> renames.putIfAbsent(former, present));
+            });
+    return renames;
+  }
+
   /** Two laptops can give two villages one index, or one enrols in a village that one renames. */
   private void repairVillages() {
     List<Member> residents =
         roster.getMembers().stream()
             .filter(member -> !member.revoked())
             .collect(Collectors.toList());
-    Map<Village, Village> renames = new HashMap<>();
-    for (Member resident : residents) {
-      if (!roster.hasOneEntry(resident)) {
-        roster.listEntries(resident.index()).stream()
-            .map(entry -> Village.of(entry.getMember()))
-            .filter(former -> former.index() == resident.villageIndex())
-            .filter(former -> !former.equals(Village.of(resident)))
-            .forEach(former -> renames.putIfAbsent(former, Village.of(resident)));
-      }
-    }
+    Map<Village, Village> renames = collectRenames(residents);
     Villages known = Villages.read(roster);
     Villages assigned = new Villages();
     for (Member resident : residents) {

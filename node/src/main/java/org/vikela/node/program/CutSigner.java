@@ -116,9 +116,7 @@ public record CutSigner(Path programDirectory, DeviceClient client, Consumer<Str
    * A failure is only logged, so that no revocation waits for a catalog.
    */
   boolean signMissingCuts(Roster roster) {
-    CatalogCuts cuts = new CatalogCuts(roster);
-    List<Member> handsets = new ArrayList<>(cuts.listFormerPublishers());
-    handsets.removeIf(handset -> cuts.getCut(handset.index(), handset.generation()).isSigned());
+    List<Member> handsets = new CatalogCuts(roster).listPublishersWithoutCut();
     if (handsets.isEmpty()) {
       return false;
     }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.vikela.core.identity.BackupCipher;
@@ -30,7 +31,10 @@ final class InvitationStore {
   private final Path directory;
   private final BackupCipher cipher;
   private final Set<String> unconfirmedCodes;
-  private InvitationSet trailerSet;
+
+  /** Null while the trailer has an earlier format, which the next save replaces. */
+  private @Nullable InvitationSet trailerSet;
+
   private InvitationSet stateSet;
   private InvitationSet mergedSet;
 
@@ -41,14 +45,21 @@ final class InvitationStore {
     Path rosterFile = ProgramDirectory.getRosterFile(directory);
     byte[] trailer = ProgramRosterFile.readTrailer(rosterFile);
     byte[] state = readStateFile();
-    trailerSet = decryptCopy(trailer, rosterFile);
-    stateSet = Arrays.equals(state, trailer) ? trailerSet : decryptCopy(state, getStateFile());
-    mergedSet = trailerSet.mergeWith(stateSet);
+    Release050Invitations earlierFiles = new Release050Invitations(directory);
+    InvitationSet copy = earlierFiles.decryptTrailer(trailer, cipher);
+    if (copy == null) {
+      copy = decryptCopy(trailer, rosterFile);
+      trailerSet = copy;
+    } else if (earlierFiles.hasFile()) {
+      copy = InvitationSet.EMPTY;
+    }
+    stateSet = Arrays.equals(state, trailer) ? copy : decryptCopy(state, getStateFile());
+    mergedSet = copy.mergeWith(stateSet);
     unconfirmedCodes = new HashSet<>();
     mergedSet.records().keySet().stream()
         .filter(code -> !stateSet.records().containsKey(code))
         .forEach(unconfirmedCodes::add);
-    InvitationSet earlier = new Release050Invitations(directory).readSet();
+    InvitationSet earlier = earlierFiles.readSet();
     unconfirmedCodes.removeAll(earlier.records().keySet());
     mergedSet = mergedSet.mergeWith(earlier.omitRecords(mergedSet.records().keySet()));
   }

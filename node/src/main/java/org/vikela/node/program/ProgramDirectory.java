@@ -276,8 +276,11 @@ public final class ProgramDirectory implements Closeable {
   public boolean mergeInvitations(Path rosterFile, Consumer<String> eventLog) throws IOException {
     InvitationStore store = new InvitationStore(directory);
     InvitationSet previous = store.getSet();
+    byte[] trailer = ProgramRosterFile.readTrailer(rosterFile);
+    InvitationSet earlier =
+        new Release050Invitations(directory).decryptTrailer(trailer, store.getCipher());
     InvitationSet other =
-        InvitationSet.decrypt(ProgramRosterFile.readTrailer(rosterFile), store.getCipher());
+        earlier != null ? earlier : InvitationSet.decrypt(trailer, store.getCipher());
     store.mergeSet(other == null ? InvitationSet.EMPTY : other, false);
     boolean changed = !store.getSet().equals(previous);
     if (changed) {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,15 +15,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.BackupCipher;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Hashes;
 import org.vikela.runtime.http.Json;
 
 /**
  * Reads the {@code invitations.json} of releases 0.4.0 and 0.5.0, with the cancellations and
- * corrections that 0.5.0 kept in the user's state directory in case of a restore.
+ * corrections that 0.5.0 kept in the user's state directory in case of a restore. Build {@code
+ * 8622837a} has the same files, and a copy of the unused invitations in the roster's trailer.
  */
 record Release050Invitations(Path directory) {
+  private static final byte GZIP_FIRST_BYTE = 0x1f;
+
   /** An element of {@code invitations.json}. */
   record StoredInvitation(
       String symbols,
@@ -44,9 +52,29 @@ record Release050Invitations(Path directory) {
       boolean used) {}
 
   InvitationSet readSet() throws IOException {
-    if (!Files.exists(getFile())) {
-      return InvitationSet.EMPTY;
+    return hasFile()
+        ? createSet(readJson(getFile(), new TypeReference<List<StoredInvitation>>() {}))
+        : InvitationSet.EMPTY;
+  }
+
+  /** Returns null unless {@code ciphertext} is a trailer of {@code 8622837a}, which is gzip. */
+  @Nullable InvitationSet decryptTrailer(byte[] ciphertext, BackupCipher cipher)
+      throws IOException {
+    byte[] compressed = cipher.decryptRecord(ciphertext);
+    if (compressed == null || compressed[0] != GZIP_FIRST_BYTE) {
+      return null;
     }
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+      return createSet(
+          Json.MAPPER.readValue(input, new TypeReference<List<StoredInvitation>>() {}));
+    }
+  }
+
+  boolean hasFile() {
+    return Files.exists(getFile());
+  }
+
+  private InvitationSet createSet(List<StoredInvitation> storedInvitations) throws IOException {
     Path cancelledFile = ProgramDirectory.getStateFile(directory, ".cancelled");
     Set<String> cancelledDigests =
         Files.exists(cancelledFile)
@@ -58,8 +86,7 @@ record Release050Invitations(Path directory) {
             ? readJson(correctionsFile, new TypeReference<Map<String, Correction>>() {})
             : Map.of();
     List<Invitation> invitations = new ArrayList<>();
-    for (StoredInvitation stored :
-        readJson(getFile(), new TypeReference<List<StoredInvitation>>() {})) {
+    for (StoredInvitation stored : storedInvitations) {
       String digest = computeDigest(stored);
       Correction correction = corrections.get(stored.enrolment().deviceId());
       if (correction == null || !correction.digests().contains(digest)) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.vikela.core.identity.CatalogCuts;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.node.client.DeviceClient;
@@ -53,6 +54,10 @@ public record RosterExchange(
     }
     // A revocation that precedes its cut hides the publisher's titles until the second upload.
     boolean signsFirst = status.path("roster_version").asInt() <= roster.getVersion();
+    if (signsFirst && isWritable() && mayHaveMissingCut(status, roster)) {
+      mergeEntries(downloadMissingEntries(roster));
+      roster = signer.readRoster();
+    }
     if (signsFirst && signer.signMissingCuts(roster)) {
       roster = signer.readRoster();
     }
@@ -87,6 +92,24 @@ public record RosterExchange(
       new InvitationExchange(programDirectory, client, eventLog).exchangeInvitations();
     }
     return result;
+  }
+
+  /** Returns whether the device may have another laptop's cut where {@code roster} has none. */
+  private static boolean mayHaveMissingCut(JsonNode status, Roster roster) {
+    long digest = roster.getEntrySet().computeDigestUpTo(status.path("roster_version").asInt());
+    return status.has("roster_digest")
+        && Long.parseUnsignedLong(status.path("roster_digest").asText(), 16) != digest
+        && !new CatalogCuts(roster).listPublishersWithoutCut().isEmpty();
+  }
+
+  private List<RosterEntry> downloadMissingEntries(Roster roster) throws IOException {
+    List<RosterEntry> entries = new ArrayList<>();
+    int offset = 0;
+    for (List<RosterEntry> page = downloadPage(0); !page.isEmpty(); page = downloadPage(offset)) {
+      offset += page.size();
+      page.stream().filter(entry -> !roster.containsEntry(entry)).forEach(entries::add);
+    }
+    return entries;
   }
 
   private boolean mergeEntries(List<RosterEntry> entries) throws IOException {

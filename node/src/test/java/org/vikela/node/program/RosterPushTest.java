@@ -73,12 +73,11 @@ class RosterPushTest {
     exchange.exchangeEntries();
     exchange.exchangeEntries();
 
-    assertThat(events.get(0)).contains("Signed a cut", "of editor's");
-    assertThat(events.get(1)).contains("If a thief made any");
     // The captured node of 0.5.0 also has a second laptop's revocation.
-    assertThat(events)
-        .filteredOn(event -> !event.startsWith("  publish"))
-        .hasSize(release.equals("0.5.0") ? 3 : 2);
+    int cutOffset = release.equals("0.5.0") ? 1 : 0;
+    assertThat(events.get(cutOffset)).contains("Signed a cut", "of editor's");
+    assertThat(events.get(cutOffset + 1)).contains("If a thief made any");
+    assertThat(events).filteredOn(event -> !event.startsWith("  publish")).hasSize(cutOffset + 2);
     assertThat(clinic.client().getJson("/v1/catalog/changes?publisher=editor").path("changes"))
         .isNotEmpty()
         .noneMatch(change -> change.path("suspended").asBoolean());

@@ -50,7 +50,10 @@ public record CapturedRelease(String version) {
 
   public static List<CapturedRelease> listReleases() {
     return List.of(
-        new CapturedRelease("0.3.0"), new CapturedRelease("0.4.0"), new CapturedRelease("0.5.0"));
+        new CapturedRelease("0.3.0"),
+        new CapturedRelease("0.4.0"),
+        new CapturedRelease("0.5.0"),
+        new CapturedRelease("8622837a"));
   }
 
   /** Replaces {@code directory} by the programme, with its devices, counters and keys. */

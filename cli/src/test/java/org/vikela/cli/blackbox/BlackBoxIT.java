@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,9 +56,7 @@ class BlackBoxIT {
     assertPromisesHold(List.of(recordFile), REQUIRED_STATISTICS, 1);
   }
 
-  /** {@code .ci/run} runs this alone, since even the other paced tests can make its cluster lag. */
   @Test
-  @Tag("exclusive")
   void orderHoldsThroughMissingNotesAndALostMachine(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Path hostsFile = directory.resolve("hosts");

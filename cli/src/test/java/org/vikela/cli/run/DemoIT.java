@@ -16,6 +16,7 @@ import org.vikela.node.client.DeviceClient;
 import org.vikela.replay.cluster.launcher.ClusterFile;
 
 /** The demo, used by following what it prints. */
+@Paced
 class DemoIT {
   @TempDir Path directory;
 

@@ -14,6 +14,7 @@ import org.openqa.selenium.Keys;
 import org.vikela.node.testing.PageBrowser;
 
 /** The live view of a running demo, in a browser. */
+@Paced
 class LiveViewIT {
   private static final String SENDER = "[aria-label=worker-1].sender";
   private static final String DESTINATION = "[aria-label=clinic].destination";

@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.Tag;
 
 /**
- * Marks a test whose processes must keep pace with the wall clock. {@code .ci/run} starts these
- * after all other tests have ended. See journal/bugs/wall-time-in-fault-tests.md.
+ * Marks a test whose processes must keep pace with the wall clock. {@code .ci/run} runs these one
+ * at a time, after all other tests. See journal/bugs/wall-time-in-fault-tests.md.
  */
 @Target({ElementType.TYPE, ElementType.METHOD})
 @Retention(RetentionPolicy.RUNTIME)

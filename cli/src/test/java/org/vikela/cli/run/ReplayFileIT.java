@@ -23,6 +23,7 @@ class ReplayFileIT {
   @TempDir Path directory;
 
   @Test
+  @Paced
   void largeFileArrivesIntactThroughKills() throws IOException {
     Path original = writeRandomFile();
     ClusterProcess.writeCarrierScenario(directory.resolve("line"), 100_000);

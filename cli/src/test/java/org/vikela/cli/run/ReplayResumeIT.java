@@ -68,6 +68,7 @@ class ReplayResumeIT {
   }
 
   @Test
+  @Paced
   void delegatedDeviceKeepsAsMuchOfItsEnergyAsTheLocalOne() throws IOException {
     Path scenario = Files.createDirectory(directory.resolve("uplink"));
     Files.writeString(scenario.resolve("scenario.toml"), "duration_s = 172800\n");

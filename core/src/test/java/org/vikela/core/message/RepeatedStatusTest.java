@@ -18,6 +18,7 @@ import org.vikela.core.message.api.StatusRequest;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.status.StatusSender;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
@@ -102,6 +103,19 @@ class RepeatedStatusTest extends FacilityFixture {
     network.runFor(PAST_EXPIRY_MICROS);
 
     assertThat(countOwnStatuses(dayNurse) + countOwnStatuses(nightNurse)).isZero();
+  }
+
+  @Test
+  void restoredSenderGetsAnOutcomeWhoseStatusHasExpired() {
+    MemoryStore backup = worker.getStore().takeSnapshot();
+    setState(dayNurse, ReferralState.ARRIVED);
+    network.runSessions(dayNurse, worker, dayNurse);
+    network.runFor(PAST_EXPIRY_MICROS);
+
+    NoteFixture.restoreAndBoot(worker, backup);
+    network.runSessions(worker, dayNurse, worker);
+
+    assertThat(readSentStatus().findState()).isEqualTo(ReferralState.ARRIVED);
   }
 
   @Test

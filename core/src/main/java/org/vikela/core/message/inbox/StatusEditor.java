@@ -1,5 +1,6 @@
 package org.vikela.core.message.inbox;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -49,6 +50,28 @@ public final class StatusEditor {
   public @Nullable InboxRecord findRecord(long messageId) {
     StoredRecord stored = log.getRecords().findNote(messageId);
     return stored == null ? null : stored.record;
+  }
+
+  /**
+   * Returns the ids of up to {@code limit} listed notes of {@code sender} that have an outcome,
+   * latest first.
+   */
+  public List<Long> listIdsWithOutcome(int sender, int limit) {
+    List<Long> ids = new ArrayList<>();
+    for (long index = log.getEntryCount(); index > 0 && ids.size() < limit; index--) {
+      int summary = log.getSummaries().getSummary(index);
+      StoredRecord stored =
+          (summary & InboxSummaries.LISTED) != 0 && InboxSummaries.getSender(summary) == sender
+              ? log.getRecords().findAt(index)
+              : null;
+      if (stored != null
+          && stored.record.isNote()
+          && StatusFacts.resolveStatus(stored.record.facts()).statements().stream()
+              .anyMatch(statement -> statement.state().isOutcome())) {
+        ids.add(stored.record.messageId());
+      }
+    }
+    return ids;
   }
 
   /** See {@code ReceivedNotes.setStatus}. */

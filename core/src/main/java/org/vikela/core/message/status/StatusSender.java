@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Epochs;
@@ -51,6 +53,9 @@ public final class StatusSender {
 
   /** Bounds the copies of one status about an onward note. */
   private static final int MAX_COLLEAGUE_COUNT = 7;
+
+  /** Bounds the commit after a fence. A worker writes this many referrals in about five months. */
+  private static final int MAX_RESENT_OUTCOME_COUNT = 1_024;
 
   /** A {@link Key}: the {@link SealedStatus}, until its expiry. */
   private static final Table TABLE = new Table(1040, "sealed_status");
@@ -134,16 +139,34 @@ public final class StatusSender {
     repeater = new StatusRepeater(kernel, membership, inbox, this);
   }
 
-  /** Sends its unexpired statuses again to a device that was restored, and may have lost them. */
+  /**
+   * Sends its unexpired statuses and the earlier outcomes again to a device that was restored, and
+   * may have lost them.
+   */
   public void resendStatuses(int recipient) {
     repeater.onDeviceFenced(recipient);
-    for (SealedStatus status : new ArrayList<>(statusesByKey.values())) {
-      InboxRecord record =
-          status.recipient == recipient && !isExpired(status)
-              ? editor.findRecord(status.messageId)
-              : null;
+    Set<Long> unexpiredIds = new LinkedHashSet<>();
+    for (SealedStatus status : statusesByKey.values()) {
+      if (status.recipient == recipient && !isExpired(status)) {
+        unexpiredIds.add(status.messageId);
+      }
+    }
+    for (long messageId : unexpiredIds) {
+      InboxRecord record = editor.findRecord(messageId);
       if (record != null) {
         sendStatus(record, Facts.NONE);
+      }
+    }
+    if (!kernel.hasSpareSpace() || membership.isWithdrawn()) {
+      return;
+    }
+    for (long messageId : editor.listIdsWithOutcome(recipient, MAX_RESENT_OUTCOME_COUNT)) {
+      InboxRecord record = editor.findRecord(messageId);
+      if (record != null
+          && !unexpiredIds.contains(messageId)
+          && SenderNames.isEntryStated(record.facts())
+          && membership.isRecipient(membership.getSelf().index(), record.stream().destination())) {
+        sendToSender(record, StatusFacts.selectSentFacts(record.facts()));
       }
     }
   }

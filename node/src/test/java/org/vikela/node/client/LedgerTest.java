@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.node.client.Ledger.Status;
@@ -61,6 +65,41 @@ class LedgerTest {
         assertThat(ledger.getRow(createPost(1)).status()).isEqualTo(Status.ATTEMPTED);
       }
     }
+  }
+
+  @Test
+  void rowIsReadFromTheFileAndNotFromTheHeap() throws Exception {
+    Path file = directory.resolve("cursor");
+    try (Ledger ledger = new Ledger(file)) {
+      ledger.openForWriting(OWNER);
+      ledger.putStatus(createPost(1), Status.REFUSED);
+
+      Files.writeString(file, Files.readString(file).replace("REFUSED", "SKIPPED"));
+
+      assertThat(ledger.getRow(createPost(1)).status()).isEqualTo(Status.SKIPPED);
+    }
+  }
+
+  @Test
+  void ledgerEqualsAMapThroughGrowthCompactionAndTornLines() throws Exception {
+    Path file = directory.resolve("cursor");
+    Random random = new Random(1);
+    Map<Integer, Status> expected = new HashMap<>();
+    for (int round = 0; round < 4; round++) {
+      try (Ledger ledger = new Ledger(file)) {
+        ledger.openForWriting(OWNER);
+        for (int count = 0; count < 8_000; count++) {
+          int sequence = random.nextInt(3_000);
+          assertThat(ledger.getRow(createPost(sequence)).status())
+              .isEqualTo(expected.getOrDefault(sequence, Status.UNSENT));
+          expected.put(sequence, Status.values()[random.nextInt(Status.values().length)]);
+          ledger.putStatus(createPost(sequence), expected.get(sequence));
+        }
+      }
+      Files.writeString(file, "{\"post\":" + " ".repeat(round * 300), StandardOpenOption.APPEND);
+    }
+
+    assertThat(directory.toFile().list()).containsExactly("cursor");
   }
 
   private static Post createPost(int sequence) {

@@ -56,7 +56,10 @@ posted unchanged; after 404 or 400 it is posted with each older id of its chain,
 | --- | --- |
 | One JSON document, rewritten | The cost of a post grows with the rows. |
 | SQLite | No compaction to write, but a binary file with companions, where users have had one text file. Not built. |
-| **JSON lines, appended, with one sync before each post** | Chosen. Compaction is amortized. A start reads and rewrites all rows. |
+| **JSON lines, appended, with one sync before each post** | Chosen. Compaction is amortized. A start reads all rows. |
+
+The rows were first kept in the heap, at about 1 kB each. An index of offsets in the heap would still grow, and a stored index would be a second file
+to back up and to repair. So the index is a temporary file that each start builds, and the format has only gained kinds of lines.
 
 2,000 notes of 500 bytes to a loopback webhook, with both forwarders on the same node, alternately, on a busy machine:
 
@@ -82,6 +85,9 @@ lacked is the schedule of several senders with one backoff, the ledger's file, a
 corrections, disputes and deletions. Nine seeds run by default. Of 50, seed 46 found a fault (below).
 Without the order of a sender's notes, 7 of the 9 fail; without the kept fields, 3; with `forwarded` for an unanswered post, 3.
 
+`ForwarderModelTest` takes the workers' history as its oracle. Both kinds of forwarder and a cursor reader share a node, and any post can get any status.
+Its receivers follow ODK Central's rules and the manual. It has no facility, revocation or retention, which single tests cover.
+
 `CursorMigrationTest` resumes from files that the builds of 0.3.0, 0.4.0 and 0.5.0 wrote, and compares the bytes of each repeated post.
 
 ## Wrong guesses
@@ -92,5 +98,7 @@ Without the order of a sender's notes, 7 of the 9 fail; without the kept fields,
 - One notice for a rejected retraction: a person can accept it after all, and its own post is then settled. Each decision now has a
   number, which is part of its key. A restore can lower the device's number, so the ledger's highest one counts too.
 - The order of the inbox for all work: a `repeat` notice then preceded the note that it names. Notes now go before notices and late files.
+- Later notes should wait for an `elsewhere` entry: its note may be lost, and an urgent note would wait for good. Only a retraction waits,
+  and a notice replaces it meanwhile, because a colleague's forwarder may have posted the note.
 - A form whose retraction has disappeared is valid: a restore may have erased that retraction. Only a rejection ends one, so the
   ledger keeps that it saw the retraction, and such a form is set aside.

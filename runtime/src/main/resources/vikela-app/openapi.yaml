@@ -223,6 +223,10 @@ paths:
           in: query
           description: With after_epoch, the unread urgent notes up to "after" get the state handled, unless this is false or a forwarder is registered.
           schema: {type: boolean, default: true}
+        - name: skipped
+          in: query
+          description: The client has skipped the entries up to this index, so they do not get the state handled.
+          schema: {type: integer, minimum: 0, default: 0}
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Wait"
       responses:

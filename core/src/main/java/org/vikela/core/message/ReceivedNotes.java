@@ -226,7 +226,7 @@ public final class ReceivedNotes {
 
   /** Undoes every {@link #registerForwarder}. */
   public void removeForwarders() {
-    log.getForwarders().removeForwarders();
+    log.getForwarders().removeForwarders(log.getAgeMicros());
   }
 
   private void requireMessageId(long index, @Nullable Long expectedMessageId) {

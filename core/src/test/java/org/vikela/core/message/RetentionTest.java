@@ -93,6 +93,23 @@ class RetentionTest extends NoteFixture {
     assertThat(inbox.listKinds()).containsOnly(DELETED);
   }
 
+  @Test
+  void removedForwarderThatStillRunsHasTimeToRegisterAgain() {
+    setRetentionDays(1);
+    deliverNotes(1);
+    inbox.markEntries(TestInbox.READ, 1);
+    inbox.runAction(notes -> notes.registerForwarder("running", 0));
+    network.runFor(2 * Micros.DAY);
+
+    inbox.runAction(ReceivedNotes::removeForwarders);
+    destination.boot();
+    network.runFor(20 * Micros.MINUTE);
+    inbox.runAction(notes -> notes.registerForwarder("running", 0));
+    network.runFor(Micros.DAY);
+
+    assertThat(inbox.listKinds()).containsExactly(MESSAGE);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, MESSAGE", "1, DELETED", "2, DELETED"})
   void pausesOnlyIfTheLostRowIsThatOfTheForwarders(byte lostKey, InboxEntry.Kind expectedKind) {

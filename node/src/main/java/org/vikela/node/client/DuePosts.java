@@ -32,6 +32,10 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       "The clinic that sent this form onward reports that the worker has retracted it."
           + " Retry only if the clinic confirms that she did not.";
 
+  private static final String CORRECTED_ORIGIN_REASON =
+      "The clinic that sent this form onward reports that the worker has corrected it."
+          + " Retry only if the clinic confirms that she did not.";
+
   private static final String ERASED_CORRECTION_REASON =
       "A restore erased this form's correction, which the records system may have."
           + " Ask the worker to send her correction again.";
@@ -47,6 +51,7 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
               + Stream.of(
                       ERASED_RETRACTION_REASON,
                       RETRACTED_ORIGIN_REASON,
+                      CORRECTED_ORIGIN_REASON,
                       ERASED_CORRECTION_REASON,
                       SECOND_RECORD_REASON)
                   .map(Pattern::quote)
@@ -107,23 +112,30 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
   }
 
   /**
-   * Records in {@code ledger} that the submission in {@code entry} is retracted, if it is. A
-   * colleague's warning cannot be disputed, so it is recorded once, and a retry overrides it.
+   * Records in {@code ledger} that the submission in {@code entry} is retracted, or that a
+   * colleague of its sender has warned of it. Such a warning cannot be disputed, so it is recorded
+   * once, and a retry overrides it.
    */
   static void recordRetraction(JsonNode entry, Ledger ledger) throws IOException {
     boolean retracted = entry.has("retracted_by");
-    if (!(retracted || isOriginRetracted(entry))
+    Status next = retracted || isOriginRetracted(entry) ? Status.RETRACTED : Status.CORRECTED;
+    if ((next == Status.CORRECTED && !isOriginCorrected(entry))
         || entry.has("accepted_as")
         || !OpenRosaServer.isSubmission(entry)) {
       return;
     }
     Post note = Post.ofNote(entry);
-    Status status = ledger.getRow(note).status();
-    if (status != Status.ACCEPTED
-        && status != Status.SKIPPED
-        && (retracted || status != Status.RETRACTED)) {
-      ledger.putStatus(note, Status.RETRACTED);
+    Row row = ledger.getRow(note);
+    boolean recorded = row.status() == next || row.status() == Status.RETRACTED;
+    if (row.status() != Status.ACCEPTED
+        && row.status() != Status.SKIPPED
+        && (retracted || !recorded)) {
+      ledger.putStatus(note, next);
     }
+  }
+
+  private static boolean isOriginCorrected(JsonNode entry) {
+    return entry.path("origin_warning").asText().equals("corrected");
   }
 
   private static boolean isOriginRetracted(JsonNode entry) {
@@ -163,6 +175,9 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     }
     if (entry.has("retracted_by")) {
       addIfRecorded(notices, Post.ofDecision(entry, 1), ledger);
+    }
+    if (entry.has("origin_warning") && !entry.has("retracted_by")) {
+      notices.add(Post.ofOriginWarning(entry));
     }
     if (!entry.has("retracts") && (isMessage || entry.has("rejected"))) {
       notices.addAll(
@@ -234,7 +249,10 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     } else if (row.status() == Status.RETRACTED && !entry.has("rejected_retraction")) {
       return isOriginRetracted(entry) ? RETRACTED_ORIGIN_REASON : ERASED_RETRACTION_REASON;
     }
-    return row.status() == Status.CORRECTED ? ERASED_CORRECTION_REASON : "";
+    if (row.status() != Status.CORRECTED) {
+      return "";
+    }
+    return isOriginCorrected(entry) ? CORRECTED_ORIGIN_REASON : ERASED_CORRECTION_REASON;
   }
 
   /** A note that is copied again after a wipe has another index too, but no earlier entry. */

@@ -41,8 +41,7 @@ public final class Forwarder implements Closeable {
   private Set<String> withdrawnForms;
   private String cursor;
   private long lastIndex;
-  private long attemptCount;
-  private long fileCheckNanos = System.nanoTime();
+  private long pollNanos = System.nanoTime();
   private long resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
 
   /**
@@ -122,18 +121,19 @@ public final class Forwarder implements Closeable {
 
   /** Reads the changes, and returns whether an entry could then be attempted. */
   boolean attemptNext() throws IOException, InterruptedException {
+    boolean pollDue = System.nanoTime() - pollNanos >= 0;
     if (Thread.interrupted()) {
       throw new InterruptedException();
     } else if (System.nanoTime() - resumeNanos >= 0) {
       resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
       queue.resumeAll();
-    } else if (System.nanoTime() - fileCheckNanos >= 0) {
-      fileCheckNanos = System.nanoTime() + LONG_POLL.toNanos();
+    } else if (pollDue) {
+      pollNanos = System.nanoTime() + LONG_POLL.toNanos();
       queue.resumeWaiting();
     }
     readChanges(Duration.ZERO);
     Task task = queue.pollTask();
-    if (task == null || ++attemptCount % InboxReader.PAGE_SIZE == 0) {
+    if (task == null || pollDue) {
       reportPosition(queue.getFinishedIndex(lastIndex));
     }
     if (task == null) {

@@ -153,6 +153,10 @@ public final class InboxCursor {
     return entry.index <= indexesByEpoch.getOrDefault(entry.epoch, 0L);
   }
 
+  long getStartIndex() {
+    return missingBodies.lastUntrackedIndex;
+  }
+
   /** Returns whether {@code index} precedes the start of a cursor, or its upgrade to 0.5.0. */
   boolean isUntracked(long index) {
     return index <= missingBodies.lastUntrackedIndex;
@@ -181,6 +185,10 @@ public final class InboxCursor {
 
   /** Saves at most every 100 ms, so that a backlog does not cost two syncs for each entry. */
   void moveTo(Position entry) throws IOException {
+    if (isUntracked(entry.index) && !isHandled(entry)) {
+      // A wiped or restored device has reused an index that the cursor skipped.
+      missingBodies = new MissingBodies(entry.index - 1, missingBodies.indexes);
+    }
     markHandled(entry);
     position = entry;
     unsaved = true;

@@ -111,7 +111,7 @@ public final class InboxReader {
                 + (after.epoch() == InboxCursor.UNKNOWN_EPOCH
                     ? ""
                     : "&after_epoch=" + after.epoch())
-                + (cursor.isStored() ? "" : "&acknowledge=false")
+                + (cursor.isStored() ? "&skipped=" + cursor.getStartIndex() : "&acknowledge=false")
                 + "&limit="
                 + limit
                 + "&wait_s="

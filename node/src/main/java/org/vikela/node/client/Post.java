@@ -102,6 +102,12 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
     return create(Type.NOTICE, entry, header, Long.toString(number));
   }
 
+  static Post ofOriginWarning(JsonNode entry) {
+    String warning = entry.path("origin_warning").asText();
+    ObjectNode header = createNotice(entry, "origin_warning").put("warning", warning);
+    return create(Type.NOTICE, entry, header, warning);
+  }
+
   static Post ofFormWithdrawal(JsonNode entry) {
     return create(Type.NOTICE, entry, createNotice(entry, "form_withdrawal"));
   }

@@ -187,7 +187,9 @@ final class PostSender {
       refusal =
           isRefusal(post, cause)
               || (earlier.status() == Status.REFUSED && !post.setsEntryAside())
-              || (post.type() == Post.Type.NOTICE && post.entry().has("set_aside"));
+              || (post.type() == Post.Type.NOTICE
+                  && post.entry().has("set_aside")
+                  && !HttpFailures.isUnreachable(cause));
     } catch (IOException e) {
       if (e instanceof ApiException answer && !answer.isTransient()) {
         throw new IOException(

@@ -245,6 +245,21 @@ class ForwarderHistoryTest {
   }
 
   @Test
+  void readerStatesNoStatusOfANoteThatItSkipped() throws Exception {
+    for (int count = 0; count < 2; count++) {
+      deliverNote(NoteRequest.of("clinic", "urgent".getBytes(UTF_8), Priority.URGENT));
+    }
+    InboxCursor cursor = new InboxCursor(program.getDirectory().resolve("reader.cursor"), 1);
+    new InboxReader(clinic.client(), cursor, entry -> {}).readAvailable();
+
+    assertThat(readTexts(clinic.client())).isEmpty();
+
+    assertThat(clinic.client().getJson("/v1/inbox").path("entries"))
+        .map(entry -> entry.at("/status/state").asText())
+        .containsExactly("", "handled");
+  }
+
+  @Test
   void idleForwarderRegistersAgain() throws Exception {
     deviceProxy.responder =
         call ->

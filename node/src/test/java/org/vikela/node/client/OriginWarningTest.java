@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.node.client.Ledger.Status;
 import org.vikela.runtime.http.Json;
 
-/** What an OpenRosa forwarder does with an onward form about which the clinic has warned. */
+/** What a forwarder does with an onward form about which the clinic has warned. */
 class OriginWarningTest {
   private static final String FORM = "<data><meta><instanceID>uuid:1</instanceID></meta></data>";
 
@@ -51,11 +51,13 @@ class OriginWarningTest {
     ledger.close();
   }
 
-  @Test
-  void retractedFormIsSetAsideUntilAPersonRetriesIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"retracted", "corrected"})
+  void outdatedFormIsSetAsideUntilAPersonRetriesIt(String warning) throws IOException {
+    entry.put("origin_warning", warning);
     DuePosts due = computeDuePosts();
     assertThat(due.posts()).isEmpty();
-    assertThat(due.marks().at("/set_aside/reason").asText()).contains("has retracted it");
+    assertThat(due.marks().at("/set_aside/reason").asText()).contains("has " + warning + " it");
     entry.putObject("set_aside");
     assertThat(computeDuePosts().isFinished()).isTrue();
 
@@ -78,11 +80,19 @@ class OriginWarningTest {
     assertThat(computeDuePosts().marks().has("set_aside")).isFalse();
   }
 
-  /** A correction follows as an edit, and a disputed retraction may be a thief's. */
-  @ParameterizedTest
-  @ValueSource(strings = {"disputed", "corrected"})
-  void otherWarningsStopNoForm(String warning) throws IOException {
-    entry.put("origin_warning", warning);
+  @Test
+  void webhookThatHasTheFormGetsTheWarning() throws IOException {
+    ledger.putStatus(Post.ofNote(entry), Status.ACCEPTED);
+
+    assertThat(DuePosts.compute(entry, false, Set.of(), ledger).posts())
+        .map(post -> post.header().path("warning").asText())
+        .containsExactly("retracted");
+  }
+
+  /** A disputed retraction may be a thief's. */
+  @Test
+  void disputeStopsNoForm() throws IOException {
+    entry.put("origin_warning", "disputed");
 
     assertThat(computeDuePosts().posts()).hasSize(1);
   }

@@ -152,7 +152,7 @@ final class InboxActions {
     }
     if (forgetForwarders) {
       client.deleteResource("/v1/forwarders");
-      command.printNotice("Retention no longer waits for a forwarder, until one runs again.");
+      command.printNotice("In 30 minutes, retention stops waiting for forwarders that do not run.");
     }
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.OwnIndexes;
+import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.NoteContent;
@@ -35,6 +36,10 @@ public final class Forwarders implements SharedItems {
   private static final int MAX_NAME_LENGTH = 128;
   private static final int POSITION_TAG = 3;
   private static final int MEMBER_SCOPE_TAG = 6;
+  private static final int GRACE_END_TAG = 7;
+
+  /** Exceeds the longest time for which a running forwarder does not register. */
+  private static final long GRACE_MICROS = 30 * Micros.MINUTE;
 
   private record MemberScope(long scope, int memberIndex) {
     static MemberScope decode(byte[] encoded) {
@@ -62,6 +67,9 @@ public final class Forwarders implements SharedItems {
   /** The highest position of each forwarder since the last load. */
   private final Map<String, Long> announcedPositions = new TreeMap<>();
 
+  /** The age clock until which a removed forwarder may register again, or 0. */
+  private long graceEndMicros;
+
   Forwarders(
       Transaction transaction,
       NotePayloads payloads,
@@ -76,6 +84,7 @@ public final class Forwarders implements SharedItems {
     byte[] row = transaction.get(MessageTables.RETENTION, KEY);
     if (row != null) {
       FieldReader fields = new FieldReader(row);
+      graceEndMicros = fields.getVarint(GRACE_END_TAG, 0);
       for (byte[] position : fields.listBytes(POSITION_TAG)) {
         ByteReader reader = new ByteReader(position);
         positions.put(reader.readString(), reader.readVarint());
@@ -122,7 +131,9 @@ public final class Forwarders implements SharedItems {
     }
   }
 
-  public void removeForwarders() {
+  /** Retention pauses until each forwarder that still runs has registered again. */
+  public void removeForwarders(long ageMicros) {
+    graceEndMicros = ageMicros + GRACE_MICROS;
     positions.clear();
     memberScopes.clear();
     announcedPositions.clear();
@@ -179,8 +190,9 @@ public final class Forwarders implements SharedItems {
   }
 
   /** Returns whether a forwarder of any member still needs {@code entry}, at {@code index} here. */
-  boolean isAwaited(InboxRecord entry, long index) {
-    if (positions.values().stream().anyMatch(position -> position < index)
+  boolean isAwaited(InboxRecord entry, long index, long ageMicros) {
+    if (ageMicros < graceEndMicros
+        || positions.values().stream().anyMatch(position -> position < index)
         || isReleasedLate(entry)) {
       return true;
     }
@@ -284,6 +296,7 @@ public final class Forwarders implements SharedItems {
             fields.writeBytes(
                 POSITION_TAG, new ByteWriter().writeString(name).writeVarint(index).toByteArray()));
     memberScopes.forEach(scope -> fields.writeBytes(MEMBER_SCOPE_TAG, scope.encode()));
+    fields.writeNonZero(GRACE_END_TAG, graceEndMicros);
     transaction.put(MessageTables.RETENTION, KEY, fields.toByteArray());
   }
 }

@@ -120,7 +120,7 @@ public final class InboxLog {
     return cancelledNotes;
   }
 
-  long getAgeMicros() {
+  public long getAgeMicros() {
     return kernel.getClock().getAgeMicros();
   }
 

@@ -44,7 +44,7 @@ record InboxRetention(
       return false;
     }
     InboxRecord record = stored.record;
-    if (log.getForwarders().isAwaited(record, index)
+    if (log.getForwarders().isAwaited(record, index, log.getAgeMicros())
         || log.getAwaitedAttachments().isAwaitedByColleague(record)
         || (record.isNote()
             && (attachmentAge.applyAsLong(record.stream().sender(), record.messageId())

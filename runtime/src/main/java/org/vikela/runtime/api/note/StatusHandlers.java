@@ -52,10 +52,13 @@ final class StatusHandlers {
   /** States that a program has the urgent notes that the request's cursor has passed. */
   static void acknowledgeEntries(Request request, LogListing.PositionTest positionTest) {
     long afterIndex = request.parseQuery().findInteger("after", 0).orElse(0L);
+    long skippedIndex = request.parseQuery().findInteger("skipped", 0).orElse(0L);
     Function<Services, List<Long>> passedIndexes =
         services ->
             positionTest.hasPosition(services.messages(), afterIndex)
-                ? services.messages().getInbox().listPassedIndexes(afterIndex)
+                ? services.messages().getInbox().listPassedIndexes(afterIndex).stream()
+                    .filter(index -> index > skippedIndex)
+                    .collect(Collectors.toList())
                 : List.of();
     StatusRequest handled = new StatusRequest(ReferralState.HANDLED);
     try {

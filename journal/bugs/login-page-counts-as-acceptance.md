@@ -1,0 +1,16 @@
+# A login page counted as a webhook's acceptance
+
+**Found by** a tester.
+
+**Symptom.** A portal answered 200 with HTML. The referral was marked `forwarded`, and never posted again.
+
+**Cause.** Any 2xx was an acceptance.
+
+**Fix.** A status other than 201 or 202 with an HTML page is retried if the page has a form, link, frame, script or
+refresh, or if the ledger shows an earlier acceptance without a page. The media type decides nothing, as many frameworks
+label any text as HTML.
+
+**Cost.** A webhook that answers with such pages must use 201 or 202. A static page is still accepted until the first
+other answer.
+
+**Test.** `ForwarderIsolationTest.pageOfAPortalIsNoAcceptance`

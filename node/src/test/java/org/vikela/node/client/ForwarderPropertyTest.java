@@ -64,6 +64,10 @@ class ForwarderPropertyTest {
   private final Map<String, Integer> refusalStatuses = new HashMap<>();
   private final Set<String> everRefusedIds = new HashSet<>();
   private final Set<String> retractedIds = new HashSet<>();
+
+  /** An OpenRosa server must not get these, also if a restore erases the later note. */
+  private final Set<String> outdatedIds = new HashSet<>();
+
   private final Map<String, String> bodiesByKey = new HashMap<>();
   private final Set<String> savedIds = new HashSet<>();
   private final Set<String> idsWithPhoto = new HashSet<>();
@@ -200,6 +204,9 @@ class ForwarderPropertyTest {
     TestNode sender = senders.get(senderId);
     String id = getId(sender.client().postJson("/v1/messages", request));
     idsByInstance.put(instance, id);
+    if (original != null && openRosa) {
+      outdatedIds.add(getId(original));
+    }
     if (random.nextInt(6) == 0) {
       refusalStatuses.put(id, random.nextBoolean() ? 422 : 500);
       everRefusedIds.add(id);
@@ -217,6 +224,9 @@ class ForwarderPropertyTest {
   private void retractNote(JsonNode entry) throws IOException {
     TestNode sender = senders.get(entry.path("sender").asText());
     retractedIds.add(getId(entry));
+    if (openRosa) {
+      outdatedIds.add(getId(entry));
+    }
     sender.client().postAction("/v1/messages/" + getId(entry) + "/retract");
     waitForDelivery(sender);
   }
@@ -328,7 +338,7 @@ class ForwarderPropertyTest {
                 && isValid(earlier)
                 && !savedIds.contains(getId(earlier))
                 && !earlier.has("set_aside")
-                && !(openRosa && retractedIds.contains(getId(earlier)));
+                && !outdatedIds.contains(getId(earlier));
     listEntries(isOvertaken)
         .forEach(earlier -> check(false, getId(entry) + " overtook a note", earlier));
   }
@@ -341,7 +351,10 @@ class ForwarderPropertyTest {
           "the receiver lacks a note that is marked as forwarded",
           entry);
       check(
-          !entry.has("set_aside") || everRefusedIds.contains(id) || retractedIds.contains(id),
+          !entry.has("set_aside")
+              || everRefusedIds.contains(id)
+              || (outdatedIds.contains(id)
+                  && entry.at("/set_aside/reason").asText().startsWith("A restore erased")),
           "an outage set a note aside",
           entry);
     }

@@ -102,3 +102,6 @@ Its receivers follow ODK Central's rules and the manual. It has no facility, rev
   and a notice replaces it meanwhile, because a colleague's forwarder may have posted the note.
 - A form whose retraction has disappeared is valid: a restore may have erased that retraction. Only a rejection ends one, so the
   ledger keeps that it saw the retraction, and such a form is set aside.
+- The first fixes were complete: 7 of 60 seeds of `ForwarderModelTest` failed on them. A notice was used up before its note was accepted, so such a
+  notice now has a provisional key. A skip or a refusal hid the warning of an outdated form, so the warning now replaces it, and counts as a skip.
+  A failing note that a restore had erased could not be skipped, so it is dropped once it has failed seven times while others succeed.

@@ -7,10 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.vikela.node.client.Ledger.Row;
 import org.vikela.node.client.Ledger.Status;
 import org.vikela.node.client.Ledger.Version;
@@ -44,18 +43,19 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       "The records system has this form and an earlier version of it as two submissions."
           + " Remove the earlier one there, and then retry.";
 
-  /** The reasons that forwarders write. Any other is a person's. */
+  /** These replace any other reason, as a retry for that one would post the outdated form. */
+  private static final Set<String> OUTDATED_REASONS =
+      Set.of(
+          ERASED_RETRACTION_REASON,
+          RETRACTED_ORIGIN_REASON,
+          CORRECTED_ORIGIN_REASON,
+          ERASED_CORRECTION_REASON);
+
+  /** The reasons that concern only one records system. */
   private static final Pattern FORWARDER_REASON =
       Pattern.compile(
           "(Attachment '.*': )?(HTTP \\d{3}|No answer:|Not sent:)|"
-              + Stream.of(
-                      ERASED_RETRACTION_REASON,
-                      RETRACTED_ORIGIN_REASON,
-                      CORRECTED_ORIGIN_REASON,
-                      ERASED_CORRECTION_REASON,
-                      SECOND_RECORD_REASON)
-                  .map(Pattern::quote)
-                  .collect(Collectors.joining("|")));
+              + Pattern.quote(SECOND_RECORD_REASON));
 
   /**
    * Computes the work for {@code entry}.
@@ -82,7 +82,7 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     String reason = findSetAsideReason(entry, row);
     if (valid && !reason.isEmpty()) {
       valid = false;
-      if (!entry.has("set_aside")) {
+      if (!OUTDATED_REASONS.contains(entry.at("/set_aside/reason").asText())) {
         marks.putObject("set_aside").put("reason", reason);
       }
     } else if (valid) {
@@ -157,8 +157,8 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       JsonNode entry, Row row, Set<String> withdrawnForms, Ledger ledger) {
     List<Post> notices = new ArrayList<>();
     boolean isMessage = entry.path("kind").asText().equals("message");
-    if (isMessage && entry.has("retracts")) {
-      addIfRecorded(notices, Post.ofEarlyRetraction(entry), ledger);
+    if (isMessage && entry.has("retracts") && isRecorded(Post.ofEarlyRetraction(entry), ledger)) {
+      notices.add(Post.ofEarlyRetraction(entry));
     }
     if (row.status() == Status.ACCEPTED) {
       if (entry.has("repeat_of")) {
@@ -173,11 +173,14 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     } else if (!row.possiblySaved()) {
       return notices;
     }
-    if (entry.has("retracted_by")) {
-      addIfRecorded(notices, Post.ofDecision(entry, 1), ledger);
+    // A receiver may ignore a notice about a note that it lacks, and get that note later.
+    UnaryOperator<Post> keyByStatus =
+        notice -> row.status() == Status.ACCEPTED ? notice : notice.withProvisionalKey();
+    if (entry.has("retracted_by") && isRecorded(Post.ofDecision(entry, 1), ledger)) {
+      notices.add(keyByStatus.apply(Post.ofDecision(entry, 1)));
     }
     if (entry.has("origin_warning") && !entry.has("retracted_by")) {
-      notices.add(Post.ofOriginWarning(entry));
+      notices.add(keyByStatus.apply(Post.ofOriginWarning(entry)));
     }
     if (!entry.has("retracts") && (isMessage || entry.has("rejected"))) {
       notices.addAll(
@@ -189,10 +192,8 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
     return notices;
   }
 
-  private static void addIfRecorded(List<Post> notices, Post notice, Ledger ledger) {
-    if (ledger.getRow(notice).status() != Status.UNSENT) {
-      notices.add(notice);
-    }
+  private static boolean isRecorded(Post notice, Ledger ledger) {
+    return ledger.getRow(notice).status() != Status.UNSENT;
   }
 
   /**
@@ -203,7 +204,7 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
   private static List<Post> listDecisionPosts(
       long entryNumber, LongFunction<Post> postByNumber, Ledger ledger) {
     long lastNumber = entryNumber;
-    while (ledger.getRow(postByNumber.apply(lastNumber + 1)).status() != Status.UNSENT) {
+    while (isRecorded(postByNumber.apply(lastNumber + 1), ledger)) {
       lastNumber++;
     }
     return LongStream.rangeClosed(2, lastNumber + (lastNumber - entryNumber) % 2)

@@ -69,6 +69,10 @@ final class EntryQueue {
       this.resumeCursor = resumeCursor;
     }
 
+    boolean keepsFailingAlone() {
+      return failsAlone && failureCount > PostSender.FAILURES_AFTER_ACCEPTANCE;
+    }
+
     boolean isBlocking() {
       return stream.contains(this) && stream.size() > 1;
     }

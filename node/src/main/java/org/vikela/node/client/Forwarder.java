@@ -142,6 +142,11 @@ public final class Forwarder implements Closeable {
     JsonNode entry = inbox.findEntry(task.position).orElse(null);
     if (entry == null && task.failedEntry != null) {
       entry = findLostEntry(task.failedEntry);
+      if (entry != null && task.keepsFailingAlone()) {
+        // No person can skip an entry that the inbox lacks.
+        logEntry(entry, "was erased by a restore and keeps failing, so it is not posted");
+        entry = null;
+      }
     }
     if (entry == null) {
       queue.removeTask(task);

@@ -112,6 +112,11 @@ record Post(Type type, String key, ObjectNode header, JsonNode entry) {
     return create(Type.NOTICE, entry, createNotice(entry, "form_withdrawal"));
   }
 
+  /** Returns this notice under a key that leaves its own unused. */
+  Post withProvisionalKey() {
+    return create(type, entry, header, key, "provisional");
+  }
+
   /** Returns whether the posts of its sender's later notes wait for this one. */
   boolean isOrdered() {
     return type == Type.ENTRY || type == Type.DELETED_RETRACTION;

@@ -26,7 +26,7 @@ final class PostSender {
   /** A 409 may only mean that another member is posting the same entry at this moment. */
   private static final int CONFLICT_ATTEMPTS = 3;
 
-  private static final int FAILURES_AFTER_ACCEPTANCE = 6;
+  static final int FAILURES_AFTER_ACCEPTANCE = 6;
 
   /** An outage may end just before one repeat, but then the post succeeds before the next. */
   private static final int ACCEPTED_REPEATS = 2;

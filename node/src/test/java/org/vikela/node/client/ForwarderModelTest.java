@@ -94,7 +94,10 @@ class ForwarderModelTest {
   private TestNode clinic;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("forwarder.seed_count", 5));
+    // These post a notice before its note, hide a warning by a skip, and lose a failing note.
+    return LongStream.concat(
+            LongStream.range(0, Long.getLong("forwarder.seed_count", 3)), LongStream.of(15, 29, 50))
+        .distinct();
   }
 
   @ParameterizedTest

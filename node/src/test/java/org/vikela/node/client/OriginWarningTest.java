@@ -58,7 +58,7 @@ class OriginWarningTest {
     DuePosts due = computeDuePosts();
     assertThat(due.posts()).isEmpty();
     assertThat(due.marks().at("/set_aside/reason").asText()).contains("has " + warning + " it");
-    entry.putObject("set_aside");
+    entry.setAll(due.marks());
     assertThat(computeDuePosts().isFinished()).isTrue();
 
     entry.put("index", 2).put("accepted_from", 1).remove("set_aside");

@@ -5,11 +5,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.MessageInspector;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -97,13 +100,35 @@ record FacilityProgressCheck(
       } else if (!world.revoked.contains(note.sender)) {
         checker.warnings.countSurvivingNote(note);
       }
-      if (!states.contains("absent")) {
+      if (states.contains("absent")) {
+        world.assertTrue(
+            world.listEnrolled().stream().noneMatch(device -> showsValidNote(device, note)),
+            "a former member has a note that the members lack",
+            note);
+      } else {
         // A sender has its own attachments, whether or not they reached the facility.
         attachments.verifyConvergence(
             note,
             sharedStates.keySet().stream().filter(member -> !member.equals(note.sender)).toList());
       }
     }
+  }
+
+  private static boolean showsValidNote(TestDevice device, FacilityNote note) {
+    return TestApp.readInbox(device).stream()
+        .filter(entry -> entry.kind() == InboxEntry.Kind.MESSAGE)
+        .map(entry -> Objects.requireNonNull(entry.message()))
+        .anyMatch(
+            message ->
+                message.messageId() == note.messageId
+                    && Stream.of(
+                            message.retractionId(),
+                            message.disputedRetractionId(),
+                            message.rejectedRetractionId(),
+                            message.correctionId(),
+                            message.disputedCorrectionId(),
+                            message.missingCorrectionId())
+                        .allMatch(Objects::isNull));
   }
 
   /** Some member gets every live note, and its sender the receipt, although no devices meet. */

@@ -29,6 +29,7 @@ import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /** A delivered note has a surviving holder, or its sender has a warning. The inboxes decide. */
 class SurvivingHolderTest extends FacilityFixture {
@@ -106,6 +107,35 @@ class SurvivingHolderTest extends FacilityFixture {
     authority.revokeDevice(firstHolderFirst ? nightNurse : dayNurse, worker);
 
     assertThat(isWarned(messageId)).isTrue();
+  }
+
+  @Test
+  void memberRecoversFromRemovedMembersTheNotesButNotTheirMarks() {
+    long deletedId = sendNote("deleted by a removed member");
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    long retractedId = sendNote("wrong patient");
+    TestApp.retractNote(worker, retractedId, "");
+    addMember(newNurse);
+    members.replaceAll(removed -> newNurse);
+    removeMember(dayNurse, newNurse);
+    removeMember(nightNurse, newNurse);
+    network.runSessions(worker, dayNurse, nightNurse, dayNurse, worker);
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    new TestInbox(dayNurse).deleteEntry(1);
+    new TestInbox(dayNurse).markEntries(TestInbox.FORWARDED, 2);
+    sendNote(newNurse, "for members only", Priority.ROUTINE, Micros.DAY);
+
+    network.runSessions(dayNurse, newNurse, nightNurse);
+
+    assertThat(List.of(deletedId, messageId)).allMatch(this::isHeldWhole);
+    assertThat(isHeldWhole(retractedId)).isFalse();
+    assertThat(TestApp.readInbox(newNurse)).noneMatch(entry -> entry.marks().forwarded());
+    assertThat(readEntries(dayNurse)).doesNotContain("for members only");
+    network.runSessions(newNurse, worker);
+    assertThat(isWarned(messageId)).isTrue();
+    sendNote("next");
+    network.runSessions(worker, newNurse);
+    assertThat(isWarned(messageId)).isFalse();
   }
 
   @Test

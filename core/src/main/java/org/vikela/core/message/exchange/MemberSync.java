@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.facility.Feed;
+import org.vikela.core.message.facility.FeedReader;
 import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.OwnHoldings;
@@ -25,13 +27,20 @@ import org.vikela.core.wire.MalformedDataException;
 /**
  * Copies the items of the facilities that both ends of a session serve. Each end asks for the
  * other's changes since its checkpoint, merges their summaries, and requests the items that it
- * lacks (journal/member-synchronization.md).
+ * lacks (journal/member-synchronization.md). A member also reads the notes of a former member, who
+ * gets nothing.
  */
 final class MemberSync {
   private static final int MAX_CHECKPOINT_BYTES = 256;
 
   /** A session's first items, the urgent ones, may use the receiver's reserve for urgent notes. */
   private static final int URGENT_ALLOWANCE_BYTES = 32 << 10;
+
+  /** Marks the checkpoint of a former member's feed, which a readmission must not continue. */
+  private static final int RECOVERY_CODE_OFFSET = 64;
+
+  /** A feed that is read, from a present member if {@code isShared}. */
+  private record OpenFeed(FeedReader reader, boolean isShared) {}
 
   private final Session session;
   private final int peerIndex;
@@ -43,7 +52,7 @@ final class MemberSync {
   private final Set<Feed> requestedFeeds = new HashSet<>();
 
   /** The feeds that are read. One that lacks space or energy ends, so that no item is skipped. */
-  private final Map<Feed, SharedItems> openFeeds = new LinkedHashMap<>();
+  private final Map<Feed, OpenFeed> openFeeds = new LinkedHashMap<>();
 
   private final Map<Feed, FeedSender> senders = new LinkedHashMap<>();
   private int requestedEntryCount;
@@ -77,7 +86,7 @@ final class MemberSync {
       openFeeds.remove(feed);
     }
     receivedBytes += message.getRemainingBytes();
-    SharedItems items = findOpenItems(feed);
+    FeedReader items = findReader(feed);
     if (items == null) {
       return;
     }
@@ -106,7 +115,7 @@ final class MemberSync {
 
   void onItem(Feed feed, ByteReader message) {
     receivedBytes += message.getRemainingBytes();
-    SharedItems items = findOpenItems(feed);
+    FeedReader items = findReader(feed);
     holdings.runWithColleague(
         peerIndex,
         () -> {
@@ -119,8 +128,8 @@ final class MemberSync {
   }
 
   void onCheckpoint(Feed feed, ByteReader message) {
-    if (findOpenItems(feed) != null) {
-      log.saveCheckpoint(feed, peerIndex, readCheckpoint(message));
+    if (findReader(feed) != null) {
+      log.saveCheckpoint(getCheckpointFeed(feed), peerIndex, readCheckpoint(message));
     }
   }
 
@@ -142,7 +151,7 @@ final class MemberSync {
             entry.getKey().itemCode() == SharedItems.FRAGMENT_CODE
                 ? TrafficClass.ATTACHMENT
                 : trafficClass;
-        if (!isShared(entry.getKey().facility())
+        if (!isReadable(entry.getKey(), membership.getSelf().index(), peerIndex)
             || !hasEnergyFor.test(chargedClass.getEnergyUse(true))) {
           continue;
         }
@@ -159,7 +168,7 @@ final class MemberSync {
   /** Reports the feeds as read to their ends, if the session is complete. */
   void completeFeeds() {
     if (session.isComplete()) {
-      openFeeds.forEach((feed, items) -> items.onFeedCompleted(feed.facility(), peerIndex));
+      openFeeds.forEach((feed, open) -> open.reader.onFeedCompleted(feed.facility(), peerIndex));
     }
   }
 
@@ -179,27 +188,55 @@ final class MemberSync {
       return;
     }
     requestedEntryCount = entryCount;
-    for (Member facility : membership.listFacilities(peerIndex)) {
+    for (Member facility : membership.listFacilities(membership.getSelf().index())) {
       for (SharedItems items : kinds) {
         Feed feed = new Feed(facility.index(), items.getCode());
-        if (isShared(facility.index())
+        if (isReadable(feed, peerIndex, membership.getSelf().index())
             && hasEnergyFor.test(EnergyUse.URGENT_NOTES)
             && requestedFeeds.add(feed)) {
-          openFeeds.put(feed, items);
+          boolean shared = isShared(facility.index());
+          openFeeds.put(
+              feed,
+              new OpenFeed(
+                  shared ? items : Objects.requireNonNull(items.findRecoveryReader()), shared));
+          byte[] checkpoint = log.readCheckpoint(getCheckpointFeed(feed), peerIndex);
           session.send(
               Channel.MESSAGE,
               feed.write(MessageType.SYNC_REQUEST.createMessage())
-                  .writeBytes(log.readCheckpoint(feed, peerIndex)));
+                  .writeBytes(
+                      checkpoint.length > 0 ? checkpoint : log.readCheckpoint(feed, peerIndex)));
         }
       }
     }
   }
 
-  private @Nullable SharedItems findOpenItems(Feed feed) {
-    if (!isShared(feed.facility())) {
-      openFeeds.remove(feed);
+  /** Ends {@code feed} if either end has joined or left its facility since the request. */
+  private @Nullable FeedReader findReader(Feed feed) {
+    OpenFeed open = openFeeds.get(feed);
+    if (open != null
+        && open.isShared == isShared(feed.facility())
+        && membership.isRecipient(membership.getSelf().index(), feed.facility())) {
+      return open.reader;
     }
-    return openFeeds.get(feed);
+    openFeeds.remove(feed);
+    return null;
+  }
+
+  private Feed getCheckpointFeed(Feed feed) {
+    return isShared(feed.facility())
+        ? feed
+        : new Feed(feed.facility(), feed.itemCode() + RECOVERY_CODE_OFFSET);
+  }
+
+  private boolean isReadable(Feed feed, int sourceIndex, int readerIndex) {
+    return membership.isRecipient(readerIndex, feed.facility())
+        && (membership.isRecipient(sourceIndex, feed.facility())
+            || (kinds.stream()
+                    .anyMatch(
+                        items ->
+                            items.getCode() == feed.itemCode()
+                                && items.findRecoveryReader() != null)
+                && membership.getRoster().wasMemberSince(sourceIndex, feed.facility(), 0)));
   }
 
   private boolean isShared(int facility) {

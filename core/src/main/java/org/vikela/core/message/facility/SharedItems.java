@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.note.SendOrder;
 
 /** One kind of item that the members of a facility copy. A key has a meaning on one device only. */
-public interface SharedItems {
+public interface SharedItems extends FeedReader {
   int ENTRY_CODE = 0;
   int FRAGMENT_CODE = 1;
   int REPLY_CODE = 2;
@@ -26,14 +26,13 @@ public interface SharedItems {
   /** Returns the item without its content, or null if there is nothing to offer. */
   byte @Nullable [] summarizeItem(byte[] key);
 
-  /** Applies another member's summary, and returns whether this device needs the whole item. */
-  boolean mergeSummary(int facility, byte[] summary);
-
   byte @Nullable [] exportItem(byte[] key);
 
-  /** Stores another member's item, and returns false if that must wait for a later session. */
-  boolean importItem(int facility, byte[] item);
-
-  /** Called when a session has ended in which {@code memberIndex} had no more items to send. */
-  default void onFeedCompleted(int facility, int memberIndex) {}
+  /**
+   * Returns how a member reads this kind from a former member, or null if she does not. The result
+   * takes only what a note's sender has signed, and proves no second copy.
+   */
+  default @Nullable FeedReader findRecoveryReader() {
+    return null;
+  }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.facility.FeedReader;
 import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.note.CancelledRanges;
@@ -179,6 +180,11 @@ public final class SharedEntries implements SharedItems {
       recordReplication(copy.record(), true);
     }
     return sender != null;
+  }
+
+  @Override
+  public FeedReader findRecoveryReader() {
+    return new RecoveredEntries(membership, inbox);
   }
 
   /** {@code imported} is true if this member has just copied {@code record}. */

@@ -19,6 +19,7 @@ import org.vikela.core.message.cursor.RecencyMaps;
 import org.vikela.core.message.facility.AttachmentReceipt;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.facility.Feed;
+import org.vikela.core.message.facility.FeedReader;
 import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.facility.SharedItems;
 import org.vikela.core.message.gossip.Rumor;
@@ -237,7 +238,27 @@ final class SharedFragments implements SharedItems {
   }
 
   @Override
+  public FeedReader findRecoveryReader() {
+    return new FeedReader() {
+      @Override
+      public boolean mergeSummary(int facility, byte[] encoded) {
+        Summary summary = Summary.read(new ByteReader(encoded));
+        return !summary.isOfSharedCopy() && fragments.isNeeded(summary.fragmentKey, false);
+      }
+
+      @Override
+      public boolean importItem(int facility, byte[] item) {
+        return importFragment(facility, item, false);
+      }
+    };
+  }
+
+  @Override
   public boolean importItem(int facility, byte[] item) {
+    return importFragment(facility, item, true);
+  }
+
+  private boolean importFragment(int facility, byte[] item, boolean isFromMember) {
     if (transaction.getFreeBytes() < CopyBuffer.FRAGMENT_RESERVE_BYTES) {
       return false;
     }
@@ -261,11 +282,13 @@ final class SharedFragments implements SharedItems {
             .forEach(other -> recordFragment(other.index(), fragmentKey, summary.receipt, true));
       }
       // If the other member has all of it, a second receipt follows instead.
-      if (!summary.complete && summary.receipt.length > 0) {
+      if (!(isFromMember && summary.complete) && summary.receipt.length > 0) {
         confirmIfWhole(facility, fragmentKey, summary.receipt);
       }
     }
-    confirmIfReplicated(facility, summary);
+    if (isFromMember) {
+      confirmIfReplicated(facility, summary);
+    }
     return true;
   }
 

@@ -1,0 +1,83 @@
+package org.vikela.core.message.inbox;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.message.cursor.RecencyMaps;
+import org.vikela.core.message.facility.FeedReader;
+import org.vikela.core.message.note.CancelledRanges;
+import org.vikela.core.message.note.StreamId;
+
+/**
+ * Reads the notes that a former member still has and this member lacks. Her marks, deletions and
+ * decisions would spread to the colleagues, so a recovered note starts with none.
+ */
+final class RecoveredEntries implements FeedReader {
+  /** More than one page of summaries. */
+  private static final int MAX_REQUESTED_COUNT = 1_024;
+
+  private final Membership membership;
+  private final Inbox inbox;
+
+  /** What the summaries of the requested notes state, which applies only with an authentic note. */
+  private final Map<Long, CancelledRanges> cancellationsById = new LinkedHashMap<>();
+
+  RecoveredEntries(Membership membership, Inbox inbox) {
+    this.membership = membership;
+    this.inbox = inbox;
+  }
+
+  @Override
+  public boolean mergeSummary(int facility, byte[] summary) {
+    InboxRecord record = InboxRecord.decode(summary);
+    if (!isNeeded(record)) {
+      return false;
+    }
+    CancelledRanges cancelled = CancelledRanges.readFields(summary, record.stream());
+    RecencyMaps.putNewest(cancellationsById, record.messageId(), cancelled, MAX_REQUESTED_COUNT);
+    return true;
+  }
+
+  @Override
+  public boolean importItem(int facility, byte[] item) {
+    CopiedNote copy = CopiedNote.decode(item);
+    StreamId stream = copy.header().stream();
+    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (sender != null
+        && isNeeded(copy.record())
+        && copy.isAuthentic(facility, membership.getKeys(sender))) {
+      CancelledRanges cancelled = cancellationsById.remove(copy.record().messageId());
+      if (cancelled != null) {
+        inbox.acceptCancellations(
+            stream,
+            cancelled
+                .filterByStream(stream)
+                .filterRanges(range -> range.lastSequence() < copy.header().sequence()));
+      }
+      inbox.acceptCopy(removeFacts(copy));
+    }
+    return sender != null;
+  }
+
+  /** Without its facts, a retracted or corrected note would be shown as valid. */
+  private boolean isNeeded(InboxRecord record) {
+    return record.isNote()
+        && record.facts().listSubjects(Fact.RETRACTED_BY).isEmpty()
+        && record.facts().listSubjects(Fact.CORRECTED_BY).isEmpty()
+        && !inbox.hasEntry(record.source(), record.sequence());
+  }
+
+  private static CopiedNote removeFacts(CopiedNote copy) {
+    InboxRecord record = copy.record();
+    return new CopiedNote(
+        record.withFacts(
+            record.facts().isSet(Fact.RECEIVED) ? Facts.NONE.with(Fact.RECEIVED) : Facts.NONE),
+        copy.header(),
+        copy.content(),
+        copy.gaps().stream()
+            .map(gap -> InboxRecord.ofGap(gap.source(), gap.sequence(), gap.lastSequence()))
+            .collect(Collectors.toList()));
+  }
+}

@@ -83,7 +83,8 @@ def find_early_expiries(record):
     expiries = record.list_note_versions(state="expired_unconfirmed")
     for note, version in expiries + record.list_note_versions(replication="unconfirmed"):
         # A withdrawn handset gets no more receipts, so it reports its pending notes at once.
-        is_ended = "replication" in version.item and record.is_withdrawn(note.node, version.latest)
+        is_reported = "replication" in version.item or "reason" in version.item
+        is_ended = is_reported and record.is_withdrawn(note.node, version.latest)
         if not is_ended and not may_have_expired(note, version.latest):
             yield note, version.latest, version.item["state"]
 
@@ -99,8 +100,9 @@ def find_early_missing_attachments(record):
 def has_failure_cause(record, note, version):
     party, _, cause = version.item["reason"].partition("_")
     if party == "sender":
-        # A replaced handset also reports sender_revoked.
-        return cause == "revoked" and record.is_withdrawn(note.node, version.latest)
+        # A replaced handset also reports sender_revoked. A note that may arrive is unconfirmed.
+        is_withdrawn = cause == "revoked" and record.is_withdrawn(note.node, version.latest)
+        return is_withdrawn and not record.list_showings(note)
     if cause != "reset":
         # A retired destination also counts as revoked.
         kinds = {"revoked": ["revoke", "retire"], "replaced": ["replace"]}.get(cause, [])

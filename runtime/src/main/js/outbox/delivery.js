@@ -46,6 +46,9 @@ function describeSentRetraction(note) {
     : ['danger', translate('delivery.retractionFailed')];
 }
 
+/** A phone that has left the programme gets no receipts for the notes that are on their way. */
+const mayStillArrive = ({ state, reason }) => state === 'expired_unconfirmed' && reason === 'sender_revoked';
+
 /** Returns the note's badges as [tone, text]. */
 export function listDeliveryBadges(note) {
   const attachmentFailed =
@@ -53,7 +56,7 @@ export function listDeliveryBadges(note) {
   const partial = isPartlyDelivered(note);
   const tone = partial || note.loss_suspected ? 'warning' : STATE_TONES[note.state] ?? 'danger';
   return [
-    [tone, translate(partial ? 'delivery.textDelivered' : `delivery.state.${note.state}`)],
+    [tone, translate(partial ? 'delivery.textDelivered' : `delivery.state.${mayStillArrive(note) ? 'unknown' : note.state}`)],
     partial && describeAttachmentReceipts(note),
     !note.retracted_by && describeStatusBadge(note),
     !note.retracted_by && describeRelayedBadge(note),
@@ -68,8 +71,8 @@ export function listDeliveryBadges(note) {
   ].filter(Boolean);
 }
 
-export const describeState = (note) =>
-  translate(`delivery.reason.${note.reason}`) || translate(`delivery.explanation.${note.state}`);
+export const describeState = (note) => (mayStillArrive(note) ? translate('delivery.explanation.unknown')
+  : translate(`delivery.reason.${note.reason}`) || translate(`delivery.explanation.${note.state}`));
 
 /** Returns how long the last receipts from the destination of a note without a receipt took. */
 export function describeReceiptDelays(note) {

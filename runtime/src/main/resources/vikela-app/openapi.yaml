@@ -1562,7 +1562,7 @@ components:
         incarnation: {type: integer}
         sequence: {type: integer}
         state: {$ref: "#/components/schemas/MessageState"}
-        reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked, damaged]}
+        reason: {enum: [destination_reset, destination_replaced, destination_revoked, sender_revoked, damaged], description: "In state undeliverable. In state expired_unconfirmed, sender_revoked means that the note may arrive, and this handset gets no more receipts."}
         overdue: {type: boolean, description: Urgent and in need of escalation by other means}
         deleted: {type: boolean, description: Its content is erased}
         dismissed: {type: boolean, description: A person has dismissed the warning about it}

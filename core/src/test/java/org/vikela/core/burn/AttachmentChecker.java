@@ -156,11 +156,18 @@ record AttachmentChecker(World world, List<Submission> submissions) {
         item);
   }
 
+  private boolean isSenderWithdrawn(Submission note) {
+    return note.forms.stream()
+        .anyMatch(
+            form -> world.isWithdrawn(note.sender, Member.getGenerationOf(form.incarnation())));
+  }
+
   private void checkState(Submission note, AttachmentList.Item item) {
     world.countEvent("attachment " + item.state());
     boolean expired =
         item.state() == AttachmentState.MISSING
-            || item.state() == AttachmentState.EXPIRED_UNCONFIRMED;
+            // A withdrawn handset gets no more receipts, so it stops waiting at once.
+            || (item.state() == AttachmentState.EXPIRED_UNCONFIRMED && !isSenderWithdrawn(note));
     world.assertTrue(
         !expired || world.network.getNowMicros() >= note.getExpiryMicros(),
         "an attachment expired early",

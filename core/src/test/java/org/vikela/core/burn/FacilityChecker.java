@@ -371,8 +371,12 @@ final class FacilityChecker implements NetworkObserver {
                     case UNCONFIRMED -> isExpired(note) || withdrawn;
                     case SINGLE_MEMBER -> note.singleMemberVerified;
                   };
-          case EXPIRED_UNCONFIRMED -> isExpired(note);
-          case UNDELIVERABLE -> entry.reason() == UndeliverableReason.SENDER_REVOKED && withdrawn;
+          case EXPIRED_UNCONFIRMED ->
+              entry.reason() == UndeliverableReason.SENDER_REVOKED ? withdrawn : isExpired(note);
+          case UNDELIVERABLE ->
+              entry.reason() == UndeliverableReason.SENDER_REVOKED
+                  && withdrawn
+                  && note.holders.isEmpty();
         };
     world.assertTrue(
         truthful, "the outbox state is wrong", note, entry.state(), String.valueOf(replication));

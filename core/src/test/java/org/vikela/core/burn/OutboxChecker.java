@@ -123,7 +123,10 @@ final class OutboxChecker {
                   || (!note.shown
                       && world.network.getDevices().stream()
                           .noneMatch(device -> copies.isHeld(device, entry.messageId())));
-          case EXPIRED_UNCONFIRMED -> note.observedMicros >= note.getExpiryMicros();
+          case EXPIRED_UNCONFIRMED ->
+              entry.reason() == UndeliverableReason.SENDER_REVOKED
+                  ? hasCause(note, UndeliverableReason.SENDER_REVOKED)
+                  : note.observedMicros >= note.getExpiryMicros();
           case UNDELIVERABLE -> hasCause(note, Objects.requireNonNull(entry.reason()));
         };
     world.assertTrue(truthful, "the outbox state is wrong", note);

@@ -14,6 +14,8 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.HeaderExtension;
+import org.vikela.core.message.note.NoteHeader;
+import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.platform.CommitCounter;
 import org.vikela.core.platform.MemoryStore;
@@ -71,11 +73,11 @@ class ForkTest extends NoteFixture {
     network.runSessions(sender, destination);
 
     assertThat(readTexts(destination)).isEqualTo(expected);
-    assertThat(
-            SealedNote.decode(ScriptedPeer.readSealedNote(sender, sendNote("next")))
-                .header()
-                .extension())
-        .isEqualTo(HeaderExtension.NONE);
+    NoteHeader next =
+        SealedNote.decode(ScriptedPeer.readSealedNote(sender, sendNote("next"))).header();
+    assertThat(next.listStatedRanges())
+        .extracting(Predecessors::source)
+        .containsExactly(next.getSource());
   }
 
   @ParameterizedTest
@@ -228,7 +230,7 @@ class ForkTest extends NoteFixture {
   }
 
   @Test
-  void restoredImageShowsAForgottenNoteAfterALaterOne() {
+  void restoredImageFencesOnANoteThatNamesAnEarlierEpochsReceipt() {
     commitDeferredWrites();
     Runnable restore = backUpWithCounter(destination);
     sendNote("first");
@@ -239,11 +241,11 @@ class ForkTest extends NoteFixture {
 
     network.runSessions(sender, secondCarrier, destination, carrier);
 
-    assertInboxAndFenceAtWitness("second", "first");
+    assertFencedWithEmptyInbox();
   }
 
   @Test
-  void restoredImageShowsAGapForANoteThatItForgot() {
+  void restoredImageFencesOnANoteThatNamesAForgottenReceipt() {
     commitDeferredWrites();
     Runnable restore = backUpWithCounter(destination);
     sendNote("first");
@@ -253,7 +255,13 @@ class ForkTest extends NoteFixture {
 
     network.runSessions(sender, carrier, destination);
 
-    assertInboxAndFenceAtWitness(TestApp.GAP, "second");
+    assertFencedWithEmptyInbox();
+  }
+
+  private void assertFencedWithEmptyInbox() {
+    assertThat(TestApp.readTexts(destination)).isEmpty();
+    assertThat(destination.<Long>read(services -> services.status().getIncarnation()))
+        .isGreaterThan(1);
   }
 
   /** Only the sender has seen the destination's later state. */

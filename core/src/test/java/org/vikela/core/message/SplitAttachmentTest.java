@@ -47,14 +47,14 @@ class SplitAttachmentTest extends FacilityFixture {
   }
 
   @Test
-  void splitAttachmentOfARevokedSenderIsUndeliverable() {
+  void splitAttachmentOfARevokedSenderIsUnconfirmed() {
     long messageId = sendPartOfPhoto();
     network.runSessions(worker, carrier, nightNurse, carrier, worker);
     assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.SAVED);
 
     authority.revokeDevice(worker, worker);
 
-    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.UNDELIVERABLE);
+    assertThat(getSentPhoto(messageId).state()).isEqualTo(AttachmentState.EXPIRED_UNCONFIRMED);
   }
 
   @Test

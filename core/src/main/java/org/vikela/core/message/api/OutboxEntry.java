@@ -12,7 +12,8 @@ import org.vikela.core.kernel.Age;
  * @param sequence from 1, for each {@code incarnation} and {@code destination}
  * @param savedWallMillis the wall clock when the note was saved, for display only
  * @param age the time since then
- * @param reason set only if {@code state} is {@code UNDELIVERABLE}
+ * @param reason set if {@code state} is {@code UNDELIVERABLE}, or a withdrawal ended the wait for a
+ *     receipt
  * @param overdue whether the note is urgent and unconfirmed or unseen, and needs escalation by
  *     other means
  * @param dismissed whether a person has dismissed the warning about the note

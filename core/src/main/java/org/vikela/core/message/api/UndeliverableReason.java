@@ -6,7 +6,10 @@ public enum UndeliverableReason {
   DESTINATION_RESET,
   DESTINATION_REPLACED,
   DESTINATION_REVOKED,
-  /** This handset has been revoked or replaced. Copies that had left it may still arrive. */
+  /**
+   * This handset has been revoked or replaced. A note that may have left it is {@code
+   * EXPIRED_UNCONFIRMED} with this reason, as it may still arrive.
+   */
   SENDER_REVOKED,
   /** Flash damage destroyed the note here. Copies that had left may still arrive. */
   DAMAGED

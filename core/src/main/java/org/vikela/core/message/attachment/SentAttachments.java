@@ -297,6 +297,16 @@ public final class SentAttachments {
                 !slot.replicated && !slot.descriptor.isOmitted() && (live || slot.isConfirmed()));
   }
 
+  /** Ends the wait for the attachments of the note whose fragment has {@code hash}. */
+  public void reportUnconfirmed(ReceiptHash hash) {
+    SentFragment sent = findSealedForm(hash);
+    AttachmentSet set = sent == null ? null : store.findSet(selfIndex, sent.messageId());
+    if (set != null && set.getRemainingMicros(clock) > 0) {
+      set.setRemainingMicros(clock, 0);
+      store.saveSet(set);
+    }
+  }
+
   /**
    * Forgets a sealed form that cannot arrive. Unless it is {@code replaced}, its attachments fail.
    */

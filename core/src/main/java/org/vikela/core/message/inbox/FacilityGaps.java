@@ -10,6 +10,7 @@ import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.note.CancelledRanges;
 import org.vikela.core.message.note.EpochStream;
+import org.vikela.core.message.note.FacilityFields;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.StreamId;
@@ -86,12 +87,20 @@ final class FacilityGaps {
     }
   }
 
-  /** Applies the pending gaps that the appended note with {@code header} has passed. */
+  /**
+   * Applies the pending gaps that the appended note with {@code header} has passed, and the
+   * expiries that it states. The member who listed their gaps may be lost.
+   */
   void appendPassedGaps(NoteHeader header) {
     header.listStatedRanges().stream()
         .map(range -> range.source().stream())
         .distinct()
         .forEach(this::mergePendingGaps);
+    FacilityFields.readExpired(header).ranges().stream()
+        .map(
+            range -> InboxRecord.ofGap(range.source(), range.firstSequence(), range.lastSequence()))
+        .filter(isPassed)
+        .forEach(this::appendGap);
   }
 
   private void mergePendingGaps(StreamId stream) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -186,6 +187,10 @@ public final class Inbox {
     return cipher;
   }
 
+  public boolean lacksReceiptedNote(NoteHeader header) {
+    return appender.lacksReceiptedNote(header);
+  }
+
   /** Returns whether {@code sender} sealed {@code note} for this handset. */
   public boolean isAuthentic(SealedNote note, Member sender) {
     return cipher.open(note, sender) != null;
@@ -301,13 +306,9 @@ public final class Inbox {
   }
 
   private ArrivedNote describeArrival(SealedNote sealed, NoteEnvelope envelope, Age age) {
-    Long messageId = envelope.messageId();
+    long messageId = Objects.requireNonNullElse(envelope.messageId(), sealed.getMessageId());
     return new ArrivedNote(
-        sealed.getMessageId(),
-        messageId == null ? sealed.getMessageId() : messageId,
-        sealed.header(),
-        clock.getAgeMicros(),
-        age);
+        sealed.getMessageId(), messageId, sealed.header(), clock.getAgeMicros(), age);
   }
 
   private void acceptBelowCursor(SealedNote sealed, Member sender, Age age) {

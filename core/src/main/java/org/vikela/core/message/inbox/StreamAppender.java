@@ -17,6 +17,7 @@ import org.vikela.core.message.note.HeaderExtension;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Predecessors;
+import org.vikela.core.message.note.ReceiptedPosition;
 import org.vikela.core.message.note.SendOrder;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.note.TieredTable;
@@ -78,6 +79,13 @@ final class StreamAppender {
   long readCursor(EpochStream source, long firstSequence) {
     byte[] row = cursors.findRow(source.encodeKey());
     return row == null ? firstSequence : new ByteReader(row).readLong();
+  }
+
+  /** Returns whether the sender of {@code header} has a receipt for a note that this disk lacks. */
+  boolean lacksReceiptedNote(NoteHeader header) {
+    ReceiptedPosition position =
+        isForFacility(header.stream()) ? null : ReceiptedPosition.findIn(header);
+    return position != null && readCursor(position.source(), 0) <= position.sequence();
   }
 
   /**

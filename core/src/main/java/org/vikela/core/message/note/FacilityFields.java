@@ -18,6 +18,7 @@ public record FacilityFields(int keyGeneration, SendOrder receipted, @Nullable L
   private static final int KEY_GENERATION_TAG = 8;
   private static final int RECEIPTED_TAG = 9;
   private static final int PREDECESSOR_TAG = 10;
+  private static final int EXPIRED_TAG = 22;
 
   public static FacilityFields readFrom(NoteHeader header) {
     FieldReader fields = new FieldReader(header.extension().fields());
@@ -56,7 +57,22 @@ public record FacilityFields(int keyGeneration, SendOrder receipted, @Nullable L
     return addFields(header, fields);
   }
 
-  private static NoteHeader addFields(NoteHeader header, FieldWriter fields) {
+  /** States earlier notes that have {@code expired} with no receipt. */
+  public static NoteHeader addExpired(NoteHeader header, CancelledRanges expired) {
+    return expired.ranges().isEmpty()
+        ? header
+        : addFields(
+            header, new FieldWriter().writeBytes(EXPIRED_TAG, expired.appendFields(new byte[0])));
+  }
+
+  public static CancelledRanges readExpired(NoteHeader header) {
+    FieldReader fields = new FieldReader(header.extension().fields());
+    return fields.hasField(EXPIRED_TAG)
+        ? CancelledRanges.readFields(fields.getBytes(EXPIRED_TAG), header.stream())
+        : CancelledRanges.NONE;
+  }
+
+  static NoteHeader addFields(NoteHeader header, FieldWriter fields) {
     ByteWriter joined =
         new ByteWriter().writeRaw(header.extension().fields()).writeRaw(fields.toByteArray());
     return header.withExtension(new HeaderExtension(joined.toByteArray()));

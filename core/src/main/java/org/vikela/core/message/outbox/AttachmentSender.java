@@ -7,6 +7,7 @@ import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.Attachment;
+import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.message.attachment.SentAttachments;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
@@ -55,8 +56,13 @@ final class AttachmentSender {
     }
   }
 
-  void reportUndeliverable(Copy fragment) {
-    sent.reportUndeliverable(fragment.getHash(), false);
+  /** The attachments of a withdrawn handset get no more receipts, but may still arrive. */
+  void reportUndeliverable(Copy fragment, UndeliverableReason reason) {
+    if (reason == UndeliverableReason.SENDER_REVOKED) {
+      sent.reportUnconfirmed(fragment.getHash());
+    } else {
+      sent.reportUndeliverable(fragment.getHash(), false);
+    }
   }
 
   /** Returns whether a fragment of the own note with {@code noteCopy} has been read or is gone. */
@@ -81,7 +87,7 @@ final class AttachmentSender {
       return;
     }
     for (Copy copy : pending.listFragments(note, sent).keySet()) {
-      reportUndeliverable(copy);
+      sent.reportUndeliverable(copy.getHash(), false);
       pending.discardCopy(copy.getHash());
     }
   }

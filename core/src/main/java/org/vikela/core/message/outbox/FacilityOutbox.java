@@ -79,6 +79,7 @@ public final class FacilityOutbox {
     warnedNotes = new WarnedNotes(log, this);
     membership.addListener(member -> warnedNotes.markAllUnsettled());
     pending.setRetentionFilter(this::isRetainable);
+    pending.setNoteExpiryListener(getProofs()::recordExpiry);
     sentAttachments.setFacilityNoteFilter(this::isFacilityNote);
   }
 

@@ -3,19 +3,27 @@ package org.vikela.core.message.outbox;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.FacilityFields;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Predecessors;
+import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.ReceiptedPosition;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.SendOrder;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
-/** What the header of a note to a facility states, so that a member can skip its predecessors. */
+/**
+ * What a header states about its predecessors' receipts. A member of a facility skips those, and a
+ * device that lacks one fences itself.
+ */
 record FacilityProofs(Transaction transaction, Membership membership) {
   private static final int RECEIPTED_ROW = 0;
   private static final int LAST_NOTE_ROW = 1;
+  private static final int PERSONAL_ROW = 2;
 
   /** Returns the last note to {@code facility} that has a receipt. */
   SendOrder findReceipted(int facility) {
@@ -31,6 +39,46 @@ record FacilityProofs(Transaction transaction, Membership membership) {
     if (order.isAfter(findReceipted(facility))) {
       saveRow(facility, RECEIPTED_ROW, order.write(new ByteWriter()));
     }
+    new ExpiredPositions(transaction, facility).removeNote(header);
+  }
+
+  /** Records the receipt with {@code hash}, if it is of a personal {@code note}'s latest form. */
+  void recordPersonalReceipt(SentNote note, ReceiptHash hash) {
+    NoteHeader header = note.header();
+    int destination = header.stream().destination();
+    if (!hash.equals(note.hash()) || membership.findFacility(destination) != null) {
+      return;
+    }
+    ReceiptedPosition last = findPersonalReceipt(destination);
+    if (last == null
+        || last.source().stream().destinationIncarnation()
+            != header.stream().destinationIncarnation()
+        || SendOrder.of(header).isAfter(SendOrder.of(last.source().stream(), last.sequence()))) {
+      ByteWriter row = header.stream().write(new ByteWriter());
+      saveRow(
+          destination,
+          PERSONAL_ROW,
+          row.writeVarint(header.getSource().epoch()).writeVarint(header.sequence()));
+    }
+  }
+
+  /** Records that any note has expired with no receipt. */
+  void recordExpiry(NoteHeader header) {
+    int destination = header.stream().destination();
+    if (membership.findFacility(destination) != null) {
+      new ExpiredPositions(transaction, destination).addNote(header);
+    }
+  }
+
+  private @Nullable ReceiptedPosition findPersonalReceipt(int destination) {
+    byte[] row =
+        transaction.get(MessageTables.FACILITY_OUTBOUND, encodeKey(destination, PERSONAL_ROW));
+    if (row == null) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(row);
+    return new ReceiptedPosition(
+        new EpochStream(StreamId.read(reader), reader.readVarint()), reader.readVarint());
   }
 
   /** Records any new note, whose receipt the next one may name. */
@@ -44,14 +92,12 @@ record FacilityProofs(Transaction transaction, Membership membership) {
     }
   }
 
-  /**
-   * Adds to a complete {@code header}, if it is for a facility, what lets a member skip
-   * predecessors.
-   */
+  /** Adds to a complete {@code header} what the sender knows about its predecessors. */
   NoteHeader addProofs(NoteHeader header) {
     int destination = header.stream().destination();
     if (membership.findFacility(destination) == null) {
-      return header;
+      ReceiptedPosition position = findPersonalReceipt(destination);
+      return position == null ? header : position.addToHeader(header);
     }
     SendOrder previous = SendOrder.NONE;
     for (Predecessors range : header.listPredecessors()) {
@@ -60,8 +106,9 @@ record FacilityProofs(Transaction transaction, Membership membership) {
       }
     }
     SendOrder receipted = findReceipted(destination);
+    NoteHeader listed = OutboundStream.load(transaction, destination).addOmittedEpochs(header);
     return FacilityFields.addProofs(
-        OutboundStream.load(transaction, destination).addOmittedEpochs(header),
+        new ExpiredPositions(transaction, destination).addToHeader(listed),
         receipted,
         previous.isAfter(receipted) ? findSealedId(destination, previous) : null);
   }
@@ -104,7 +151,7 @@ record FacilityProofs(Transaction transaction, Membership membership) {
         MessageTables.FACILITY_OUTBOUND, encodeKey(facility, rowCode), row.toByteArray());
   }
 
-  private static byte[] encodeKey(int facility, int rowCode) {
+  static byte[] encodeKey(int facility, int rowCode) {
     return new ByteWriter().writeVarint(facility).writeByte(rowCode).toByteArray();
   }
 }

@@ -339,6 +339,7 @@ public final class Outbox {
         && note.state() != OutboxState.DELIVERED
         && (note.state() != OutboxState.CANCELLED || hash.messageId() == note.getMessageId())) {
       log.setState(note, OutboxState.DELIVERED, null);
+      facilities.getProofs().recordPersonalReceipt(note, hash);
       if (!mayBeOfEarlierAddress(hash, note)) {
         facilities.recordDelivery(note);
         OutboundStream stream =
@@ -375,9 +376,9 @@ public final class Outbox {
   public void reportUndeliverable(Copy ownCopy, UndeliverableReason reason) {
     if (ownCopy.isFragment()) {
       attachmentReaddresser.recordDiscardedTokens(ownCopy);
-      attachmentSender.reportUndeliverable(ownCopy);
+      attachmentSender.reportUndeliverable(ownCopy, reason);
     }
-    pending.reportFailure(ownCopy, OutboxState.UNDELIVERABLE, reason);
+    pending.reportFailure(ownCopy, reason, ownCopy.mayHaveLeft());
   }
 
   /** Seals the notes that a reset {@code destination} cannot have shown for its new incarnation. */

@@ -44,6 +44,7 @@ final class PendingNotes {
   private Consumer<ReceiptHash> discardListener = hash -> {};
 
   private Consumer<List<Copy>> expiryListener = copies -> {};
+  private Consumer<NoteHeader> noteExpiryListener = header -> {};
   private Predicate<Copy> retentionFilter = copy -> false;
 
   PendingNotes(Kernel kernel, CopyBuffer buffer, OutboxLog log) {
@@ -61,6 +62,11 @@ final class PendingNotes {
   /** Passes the copies that expire in one commit to {@code listener}, once they are reported. */
   void setExpiryListener(Consumer<List<Copy>> listener) {
     expiryListener = listener;
+  }
+
+  /** Passes the header of each note that expires with no receipt to {@code listener}. */
+  void setNoteExpiryListener(Consumer<NoteHeader> listener) {
+    noteExpiryListener = listener;
   }
 
   /** Sets the test for the copies that may be retained at their expiry. */
@@ -127,9 +133,14 @@ final class PendingNotes {
     }
   }
 
-  /** Discards {@code copy}, and reports its note unless damage has destroyed that. */
-  void reportFailure(Copy copy, OutboxState state, @Nullable UndeliverableReason reason) {
-    reportOutcome(copy, state, reason);
+  /**
+   * Discards {@code copy}, and reports its note unless damage has destroyed that. A withdrawn
+   * handset gets no more receipts, but a note that {@code mayHaveLeft} it may still arrive.
+   */
+  void reportFailure(Copy copy, UndeliverableReason reason, boolean mayHaveLeft) {
+    boolean mayArrive = mayHaveLeft && reason == UndeliverableReason.SENDER_REVOKED;
+    reportOutcome(
+        copy, mayArrive ? OutboxState.EXPIRED_UNCONFIRMED : OutboxState.UNDELIVERABLE, reason);
     discardCopy(copy.getHash());
   }
 
@@ -137,6 +148,9 @@ final class PendingNotes {
     SentNote note = log.findByHash(copy.getHash());
     if (note != null && note.state() == OutboxState.SAVED && note.hash().equals(copy.getHash())) {
       log.setState(note, state, reason);
+      if (state == OutboxState.EXPIRED_UNCONFIRMED && reason == null) {
+        noteExpiryListener.accept(note.header());
+      }
     }
     // An absent or retained copy also reports that a second receipt did not arrive.
     kernel.getTransaction().requireCommit();

@@ -371,7 +371,9 @@ public final class NoteIntake {
     if (sender != null
         && facility == null
         && membership.getStanding(sender.index(), stream.senderIncarnation()) != Standing.REVOKED
-        && relay.incarnations().mayHaveHad(stream.destinationIncarnation())
+        && (relay.incarnations().mayHaveHad(stream.destinationIncarnation())
+            || (stream.destinationIncarnation() == kernel.getIncarnation()
+                && relay.inbox().lacksReceiptedNote(note.header())))
         && relay.inbox().isAuthentic(note, sender)) {
       throw relay.incarnations().createFenceAbove(stream.destinationIncarnation());
     }

@@ -23,6 +23,14 @@ class CorrectionBurnTest {
   }
 
   @Test
+  void everyMemberShowsARetractionThatOneHoldsBack() {
+    BurnTest.runSeedsUntil(
+        "RETRACTION held back at the facility",
+        FACILITY_SEED_COUNT + 1,
+        FacilityRun::runSeedWithCorrections);
+  }
+
+  @Test
   void everyMemberShowsWhatOneHoldsBack() {
     BurnTest.runSeeds(
         "burn.facility_seeds",
@@ -32,7 +40,7 @@ class CorrectionBurnTest {
         "CORRECTION held back",
         "EDIT shown",
         "EDIT held back",
-        "RETRACTION held back at the facility",
+        "RETRACTION held back",
         "colleague's note announced",
         "cancelled with a placeholder",
         "attachment COMPLETE",

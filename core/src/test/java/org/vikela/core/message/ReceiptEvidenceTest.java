@@ -10,9 +10,11 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.AttachmentState;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.UndeliverableReason;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
@@ -53,6 +55,23 @@ class ReceiptEvidenceTest extends FacilityFixture {
     network.runSessions(worker, nightNurse);
 
     assertThat(readEntries(nightNurse)).containsExactly("ELSEWHERE 1-1", "later");
+  }
+
+  @Test
+  void unseenNoteIsOverdueIfItsSecondReceiptOvertakesTheFirst() {
+    long messageId =
+        worker
+            .call(
+                services ->
+                    services.messages().send(NoteRequest.of(CLINIC, new byte[1], Priority.URGENT)))
+            .messageId();
+    network.runSessions(worker, carrier, dayNurse, nightNurse);
+
+    network.runSessions(nightNurse, secondCarrier, worker);
+    network.runFor(25 * Micros.HOUR);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
+    assertThat(TestApp.getOutboxEntry(worker, messageId).overdue()).isTrue();
   }
 
   @Test

@@ -32,7 +32,7 @@ class LostNoteScreenTest {
         .getEndpoint()
         .device()
         .run(services -> services.messages().getInbox().markEntry(1, TestInbox.READ));
-    amina.waitForValue("/v1/messages/" + messageId, "/status/state", "seen");
+    amina.waitForValue("/v1/messages/" + messageId, "/status/state", "handled");
     clinic.stopNode();
     amina
         .node()

@@ -405,7 +405,7 @@ public final class FacilityOutbox {
   }
 
   /** Records the {@code holding} of a receipt with {@code hash}, of a note or a fragment. */
-  public void recordHolding(ReceiptHash hash, @Nullable Holding holding) {
+  void recordHolding(ReceiptHash hash, @Nullable Holding holding) {
     if (holding == null) {
       return;
     }

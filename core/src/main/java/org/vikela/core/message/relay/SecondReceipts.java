@@ -278,11 +278,11 @@ public final class SecondReceipts implements Topic {
   private void applyNoteReceipt(SecondReceipt second, Rumor rumor) {
     // The second receipt carries the first, which therefore need not travel too.
     Rumor first = new Rumor(second.receipt(), rumor.getTarget(), rumor.isUrgent());
-    first.markArrived();
+    first.setHolding(rumor.getHolding()).markArrived();
     receipts.accept(first, 0);
     Copy copy = buffer.findCopy(first.getId());
     if (copy == null ? rumor.getTarget() == membership.getSelf().index() : buffer.isOwn(copy)) {
-      outbox.recordHolding(first.getHash(), rumor.getHolding());
+
       outbox.reportReplicated(first.getHash(), second.facility(), findSoleHolder(second, rumor));
       rumor.markArrived();
     } else if (copy != null

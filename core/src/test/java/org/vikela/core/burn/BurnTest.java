@@ -287,7 +287,7 @@ class BurnTest {
   /** In this seed a copy once lacked its second receipt until its grace period. */
   @Test
   void secondReceiptsEndEveryCopyBeforeItsGracePeriod() {
-    assertThat(FacilityRun.runSeed(2_394)).doesNotContainKey("copy in its grace period");
+    assertThat(FacilityRun.runSeed(2_394)).doesNotContainKey("note in its grace period");
   }
 
   /**

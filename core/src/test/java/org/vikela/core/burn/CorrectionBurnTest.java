@@ -25,9 +25,7 @@ class CorrectionBurnTest {
   @Test
   void everyMemberShowsARetractionThatOneHoldsBack() {
     BurnTest.runSeedsUntil(
-        "RETRACTION held back at the facility",
-        FACILITY_SEED_COUNT + 1,
-        FacilityRun::runSeedWithCorrections);
+        "RETRACTION held back at the facility", 65, FacilityRun::runSeedWithCorrections);
   }
 
   @Test

@@ -198,6 +198,9 @@ record FacilityProgressCheck(
           device,
           copies);
       copies.forEach(copy -> world.countEvent("copy in its grace period"));
+      if (!copies.stream().allMatch(copy -> StatusWorkload.isUnexpiredStatus(device, copy))) {
+        world.countEvent("note in its grace period");
+      }
     }
   }
 

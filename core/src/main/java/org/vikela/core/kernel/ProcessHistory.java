@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.vikela.core.platform.StoreKey;
+import org.vikela.core.platform.Table;
 
 /**
  * What a device has done since its start or its latest fence. It is never stored, so a restore
@@ -13,7 +14,7 @@ import org.vikela.core.platform.StoreKey;
 public final class ProcessHistory {
   private final Set<Long> epochs = new TreeSet<>();
   private final Set<Long> unreadCopyIds = new TreeSet<>();
-  private final Map<StoreKey, byte[]> unsavedRows = new TreeMap<>();
+  private final Map<Integer, Map<StoreKey, byte[]>> unsavedRows = new TreeMap<>();
 
   /** Returns whether a commit since the start or the latest fence had {@code epoch}. */
   public boolean containsEpoch(long epoch) {
@@ -25,9 +26,9 @@ public final class ProcessHistory {
     return unreadCopyIds;
   }
 
-  /** Returns the mutable map of the catalog's rows that wait for space on a full disk. */
-  public Map<StoreKey, byte[]> getUnsavedRows() {
-    return unsavedRows;
+  /** Returns the mutable map of the rows of {@code table} that wait for space on a full disk. */
+  public Map<StoreKey, byte[]> getUnsavedRows(Table table) {
+    return unsavedRows.computeIfAbsent(table.id(), id -> new TreeMap<>());
   }
 
   void addEpoch(long epoch) {

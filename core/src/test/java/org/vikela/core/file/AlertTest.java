@@ -17,6 +17,8 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.platform.StoreFullException;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -280,6 +282,25 @@ class AlertTest {
     byte[] body = new byte[10_000];
     new SplittableRandom(1).nextBytes(body);
     return NoteRequest.of(destination, body, Priority.ROUTINE);
+  }
+
+  @Test
+  void alertThatWasOpenedOnAFullDiskStaysOpenedAfterARefusedCommit() {
+    long id = sendAlert(Audience.EVERYONE);
+    network.runSessions(publisher, worker);
+    worker.getStore().setFull(true, true);
+    callFiles(worker, files -> files.getAlerts().markOpened(id));
+
+    assertThatThrownBy(() -> TestApp.sendNote(worker, publisher, "report"))
+        .isInstanceOf(StoreFullException.class);
+    assertThat(listUnopened(worker)).isEmpty();
+
+    worker.getStore().setFull(false, false);
+    TestApp.sendNote(worker, publisher, "first");
+    TestApp.sendNote(worker, publisher, "second");
+    worker.crash();
+    worker.boot();
+    assertThat(listUnopened(worker)).isEmpty();
   }
 
   private long sendAlert(Audience audience) {

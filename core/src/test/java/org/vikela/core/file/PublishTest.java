@@ -30,6 +30,7 @@ import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Policies;
+import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.RadioProfile;
 import org.vikela.core.testing.TestDevice;
@@ -88,6 +89,34 @@ class PublishTest {
     assertContent(scaled.getDevice(1), file);
     assertThat(scaled.payloadBytes).isEqualTo(sizeBytes);
     assertThat(getStatus(scaled.getDevice(0)).usedBytes()).isEqualTo(sizeBytes);
+  }
+
+  @Test
+  void concurrentUploadsCannotShareAContentKey() {
+    FileFixture clinic = new FileFixture(1);
+    TestDevice device = clinic.getDevice(0);
+    PublishOptions options =
+        new PublishOptions(
+            "a.xml",
+            PublishOptions.NO_EXPIRY,
+            100,
+            null,
+            false,
+            List.of(),
+            null,
+            null,
+            null,
+            "referral/1");
+    long uploadId = device.call(services -> services.files().beginPublish(options));
+    FileFixture.callFiles(
+        device, files -> files.appendPublish(uploadId, clinic.createFile(100).content()));
+    clinic.publishFile(device, clinic.createFile(100), options);
+
+    FileFixture.assertRefused(
+        device,
+        files -> files.finishPublish(uploadId),
+        RequestRejectedException.Reason.INVALID,
+        "give it a new version");
   }
 
   @Test

@@ -7,25 +7,26 @@ import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.Table;
 
 /**
- * The received pages that no commit has stored. An app may have listed their entries, so they
- * outlive the reload after a failed commit. They then stay out of commits, which they could keep
- * from freeing space, until there is spare space or a later page needs them.
+ * The received pages, or the marks of their alerts, that no commit has stored. An app may have
+ * listed their entries, so they outlive the reload after a failed commit. They then stay out of
+ * commits, which they could keep from freeing space, until there is spare space or a later page
+ * needs them.
  */
-final class UnsavedPages {
+public final class UnsavedPages {
   private final Kernel kernel;
   private final Table table;
   private final Map<StoreKey, byte[]> rows;
   private boolean inTransaction;
 
-  UnsavedPages(Kernel kernel, Table table) {
+  public UnsavedPages(Kernel kernel, Table table) {
     this.kernel = kernel;
     this.table = table;
-    rows = kernel.getHistory().getUnsavedRows();
+    rows = kernel.getHistory().getUnsavedRows(table);
     kernel.addCommitListener(this::onCommit);
   }
 
   /** Returns a mutable view. */
-  Map<StoreKey, byte[]> getRows() {
+  public Map<StoreKey, byte[]> getRows() {
     return rows;
   }
 
@@ -35,7 +36,7 @@ final class UnsavedPages {
   }
 
   /** Adds {@code row} to the next commit, with the unsaved pages that may precede it. */
-  void writeRow(byte[] key, byte[] row) {
+  public void writeRow(byte[] key, byte[] row) {
     rows.put(new StoreKey(table.id(), key), row);
     if (inTransaction) {
       kernel.getTransaction().writeDeferred(table, key, row);

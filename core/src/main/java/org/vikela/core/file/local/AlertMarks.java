@@ -4,7 +4,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.file.catalog.UnsavedPages;
 import org.vikela.core.kernel.Kernel;
+import org.vikela.core.platform.StoreKey;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -38,11 +40,14 @@ final class AlertMarks {
   }
 
   private final Kernel kernel;
+  private final UnsavedPages unsavedMarks;
   private final Map<Long, Mark> marksById = new LinkedHashMap<>();
 
   AlertMarks(Kernel kernel) {
     this.kernel = kernel;
     kernel.getTransaction().getCommitted().scan(TABLE, this::loadMark);
+    unsavedMarks = new UnsavedPages(kernel, TABLE);
+    unsavedMarks.getRows().forEach((key, row) -> loadMark(key.bytes(), row));
   }
 
   Map<Long, Mark> getMarksById() {
@@ -63,7 +68,7 @@ final class AlertMarks {
             .writeBoolean(WITHDRAWN_TAG, mark.withdrawn())
             .writeBoolean(RUNG_TAG, mark.rung())
             .writeBoolean(OPENED_TAG, mark.opened());
-    kernel.getTransaction().writeDeferred(TABLE, createKey(id), row.toByteArray());
+    unsavedMarks.writeRow(createKey(id), row.toByteArray());
     if (kernel.hasSpareSpace()) {
       kernel.getTransaction().requireCommit();
     }
@@ -71,6 +76,7 @@ final class AlertMarks {
 
   void deleteMark(long id) {
     if (marksById.remove(id) != null) {
+      unsavedMarks.getRows().remove(new StoreKey(TABLE.id(), createKey(id)));
       kernel.getTransaction().writeDeferred(TABLE, createKey(id), null);
     }
   }

@@ -85,6 +85,7 @@ public final class Publisher {
     PublishOptions options = upload.getOptions();
     Arguments.validateUploadedLength(upload);
     Title known = catalog.findTitle(upload.getId().word0());
+    requireUnusedContentKey(upload.getId(), options);
     Scope scope = editor.selectScope(upload.getId(), options);
     if (known != null && !options.reinstate()) {
       requireNotRetracted(known, scope);
@@ -171,6 +172,24 @@ public final class Publisher {
             && editor.hasPublishingRight()
         ? revived
         : null;
+  }
+
+  /** The app checks the key before its upload, and another may have finished since. */
+  private void requireUnusedContentKey(FileId id, PublishOptions options) {
+    for (Title title : options.contentKey().isEmpty() ? List.<Title>of() : catalog.getTitles()) {
+      for (Listing listing : title.getListings()) {
+        if (!title.getId().equals(id)
+            && listing.labels().contentKey().equals(options.contentKey())) {
+          throw new RequestRejectedException(
+              Reason.INVALID,
+              "other content was published as '"
+                  + listing.name()
+                  + "' with the id and version of '"
+                  + options.name()
+                  + "'; give it a new version");
+        }
+      }
+    }
   }
 
   /** Refuses ended content, except a return to a version that this handset replaced itself. */

@@ -45,6 +45,11 @@ final class RegisterReader {
       Set.of("yes", "y", "true", "1", "x", "oui", "vrai", "ndiyo");
   private static final Set<String> NO_WORDS =
       Set.of("no", "n", "false", "0", "", "non", "faux", "hapana");
+
+  /** With {@link #NO_WORDS}, what a spreadsheet's author writes for no facility. */
+  private static final Set<String> PLACEHOLDERS =
+      Set.of("na", "n.a", "n.a.", "nil", "none", "null", "aucun", "neant", "hakuna");
+
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}\\p{Cc}]+");
   private static final Pattern LIST_SEPARATOR = Pattern.compile(" ?[,;] ?");
 
@@ -124,8 +129,11 @@ final class RegisterReader {
 
   /** Reads a CSV file, or a workbook's only visible sheet or the one named {@code register}. */
   void addFile(Path file, Defaults defaults) {
+    if (file.toString().matches("(?i).*\\.(ods|xls|xlsb)")) {
+      throw new ScenarioException(file.toString(), "cannot be read; save it as XLSX or CSV");
+    }
     String text =
-        file.toString().matches("(?i).*\\.xlsx")
+        file.toString().matches("(?i).*\\.xls[xm]")
             ? selectSheet(file, Workbooks.convertIdentifierSheets(file))
             : null;
     SCHEMA.forEachRow(
@@ -201,7 +209,26 @@ final class RegisterReader {
               + "' is blank; fill it in"
               + (mode == Mode.SYNC ? "" : ", or give --village for such rows"));
     }
+    List<String> unknownColumns = row.listUnknownColumns(SCHEMA);
+    if (village == null && findPrevious(deviceId).isEmpty() && !unknownColumns.isEmpty()) {
+      throw row.createError(
+          "'%s' has no village, and the columns %s are unknown; name them as %s"
+              .formatted(deviceId, unknownColumns, COLUMNS_HELP));
+    }
+    rejectLostLetters(row, "name", findPrevious(deviceId).map(Enrolment::name));
+    rejectLostLetters(row, "village", findPrevious(deviceId).map(Enrolment::village));
+    rejectLostLetters(row, "district", findPrevious(deviceId).map(Enrolment::district));
     String facilities = normalizeText(row.getOptionalText("facility"));
+    for (String facilityId : LIST_SEPARATOR.splitAsStream(facilities).toList()) {
+      String word = Names.getComparisonKey(facilityId);
+      if (!word.isEmpty()
+          && (NO_WORDS.contains(word) || PLACEHOLDERS.contains(word))
+          && authority.findMember(facilityId) == null) {
+        throw row.createFieldError(
+            "facility",
+            "may mean no facility; if so, leave the cell blank; if not, first run 'vikela program facility create'");
+      }
+    }
     if (mode == Mode.SYNC) {
       if (findPrevious(deviceId).map(Enrolment::publisher).orElse(false)) {
         row.requireField("publisher");
@@ -227,6 +254,16 @@ final class RegisterReader {
         facilities.isEmpty()
             ? defaults.facilityIds()
             : LIST_SEPARATOR.splitAsStream(facilities).distinct().toList());
+  }
+
+  /** A text that the roster has already stays usable. */
+  private static void rejectLostLetters(CsvRow row, String column, Optional<String> previous) {
+    String text = normalizeText(row.getOptionalText(column));
+    if (text.contains("?") && !previous.equals(Optional.of(text))) {
+      throw row.createFieldError(
+          column,
+          "has '?', which a spreadsheet writes for a letter that the file's encoding lacks; save it as XLSX or CSV UTF-8");
+    }
   }
 
   private void addDevice(Enrolment enrolment, List<String> facilityIds) {

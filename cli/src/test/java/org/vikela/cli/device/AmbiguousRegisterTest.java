@@ -174,6 +174,22 @@ class AmbiguousRegisterTest extends RegisterFixture {
     assertThat(readRosterBytes()).isEqualTo(roster);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'name,village', '????,Kisian', encoding",
+    "'name,village', 'Juma,Ko?o', encoding",
+    "'village,facility', 'Kisian,NA', may mean no facility",
+    "'village,facility', 'Kisian,0', may mean no facility",
+    "'worker,community', 'Juma,Kisian', '[worker, community] are unknown'"
+  })
+  void misreadCellIsRefusedWithItsCause(String columns, String cells, String expected)
+      throws IOException {
+    for (String command : List.of("sync", "invite", "enroll")) {
+      assertThat(runWithRegister(command, "device_id," + columns + "\njuma," + cells)).isEqualTo(2);
+      assertThat(output).contains("workers.csv:2", expected);
+    }
+  }
+
   @Test
   void workbookIsReadAsItIsShown() throws IOException {
     String file =

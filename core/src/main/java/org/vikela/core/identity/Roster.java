@@ -136,6 +136,10 @@ public final class Roster {
     return state.getSettings();
   }
 
+  public VillageIndexChanges getVillageIndexChanges() {
+    return state.getVillageIndexChanges();
+  }
+
   /** Returns the hubs of the settings whose device is known and not revoked. */
   public List<Hub> listHubs() {
     List<Hub> hubs = new ArrayList<>();

@@ -50,6 +50,8 @@ public final class RosterEntry {
   /** The void entries of a facility whose keys this entry's key opens. */
   static final int VOID_KEYS_TAG = 18;
 
+  static final int VILLAGE_INDEX_CHANGE_TAG = 25;
+
   private static final int DISTRICT_TAG = 11;
   private static final int SIGNER_TAG = 12;
   private static final int READS_COMPRESSED_NOTES_TAG = 40;
@@ -242,6 +244,12 @@ public final class RosterEntry {
   @Nullable DelegationCut findDelegationCut() {
     return fields.hasField(DELEGATION_CUT_TAG)
         ? DelegationCut.decode(fields.getFields(DELEGATION_CUT_TAG))
+        : null;
+  }
+
+  @Nullable FieldReader findVillageIndexChange() {
+    return fields.hasField(VILLAGE_INDEX_CHANGE_TAG)
+        ? fields.getFields(VILLAGE_INDEX_CHANGE_TAG)
         : null;
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.vikela.core.identity.Villages.Village;
 
 /** Adds other laptops' entries to a laptop's roster, and signs what needs no person's decision. */
@@ -194,6 +195,14 @@ public final class RosterMerger {
       }
       boolean differs = !village.equals(Village.of(resident));
       if (differs && signer.findDelegation() == null) {
+        int index = village.index();
+        if (index != stated.index()) {
+          Stream.concat(
+                  Stream.of(stated),
+                  renames.keySet().stream().filter(former -> stated.equals(renames.get(former))))
+              .sorted(Comparator.comparing(Village::name))
+              .forEach(former -> VillageIndexChanges.signChange(signer, former, index));
+        }
         members.signEdit(resident, village, resident.enrolment());
       }
     }

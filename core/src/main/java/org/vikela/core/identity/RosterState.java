@@ -54,6 +54,7 @@ final class RosterState {
   private Delegations delegations;
   private int withdrawnHandsetCount;
   private volatile @Nullable ProgramSettings cachedSettings;
+  private volatile @Nullable VillageIndexChanges cachedVillageIndexChanges;
 
   /** Extends {@code base}, which must not change any more. The caller adds the later entries. */
   RosterState(@Nullable RosterState base, RosterLog log, int capacity) {
@@ -154,12 +155,25 @@ final class RosterState {
     return settings;
   }
 
+  VillageIndexChanges getVillageIndexChanges() {
+    if (base != null && !entries.hasOwnEntry(RosterEntry.SETTINGS_INDEX)) {
+      return base.getVillageIndexChanges();
+    }
+    VillageIndexChanges changes = cachedVillageIndexChanges;
+    if (changes == null) {
+      changes = new VillageIndexChanges(readProgramGraph());
+      cachedVillageIndexChanges = changes;
+    }
+    return changes;
+  }
+
   /** Adds the log's entry at the next position. No query is valid until {@link #applyEntries}. */
   void addEntry(Member member, long id) {
     int position = entries.getCount();
     boolean isNewIndex = entries.findLatestPosition(member.index()) == LongIntMap.ABSENT;
     if (member.index() == RosterEntry.SETTINGS_INDEX) {
       cachedSettings = null;
+      cachedVillageIndexChanges = null;
       updateDelegations(log.readEntry(position));
     } else if (isNewIndex && isValidAlone(member)) {
       members.addIndex(member.index(), member.version());

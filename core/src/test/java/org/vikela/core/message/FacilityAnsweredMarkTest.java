@@ -6,10 +6,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.inbox.Release050Records;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
@@ -55,6 +58,30 @@ class FacilityAnsweredMarkTest extends FacilityFixture {
 
     TestApp.retractNote(nightNurse, validId, "");
     assertAnswered(false);
+  }
+
+  @Test
+  @ExpectedToFail(message = "answered after a retraction")
+  void colleaguesReplyFromBeforeTheUpgradeKeepsTheMark() {
+    long noteId = sendNote("referral");
+    network.runSessions(worker, dayNurse, nightNurse);
+    long wrongId = sendReply(dayNurse, worker.getDeviceId(), noteId);
+    sendReply(nightNurse, worker.getDeviceId(), noteId);
+    for (TestDevice member : List.of(dayNurse, nightNurse)) {
+      member.call(
+          services -> {
+            Release050Records.dropLaterFacts(
+                Internals.getKernel(services).getTransaction(),
+                services.messages().getInboxLog(),
+                services.membership());
+            return services;
+          });
+      member.boot();
+    }
+
+    TestApp.retractNote(dayNurse, wrongId, "");
+
+    assertThat(getMarks(dayNurse).answered()).as("answered after a retraction").isTrue();
   }
 
   @Test

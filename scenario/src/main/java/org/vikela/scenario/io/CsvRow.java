@@ -37,6 +37,13 @@ public final class CsvRow {
     return header.columns().contains(column);
   }
 
+  /** Returns the named columns of the header that {@code schema} lacks. */
+  public List<String> listUnknownColumns(CsvSchema schema) {
+    return header.columns().stream()
+        .filter(column -> !column.isEmpty() && !schema.getAllColumns().contains(column))
+        .toList();
+  }
+
   public boolean hasValue(String column) {
     return !getOptionalText(column).isEmpty();
   }

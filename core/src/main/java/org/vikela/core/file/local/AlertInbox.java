@@ -79,6 +79,8 @@ public final class AlertInbox {
             index.getIds().forEach(this::reviewAlert);
           }
         });
+    // The change of a village's index can arrive after its residents' entries.
+    membership.addSettingsListener(() -> index.getIds().forEach(this::reviewAlert));
   }
 
   /** Sets what runs when an active alert arrives, whoever its addressees are. */

@@ -14,6 +14,7 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Names;
 import org.vikela.core.identity.Scope;
+import org.vikela.core.identity.VillageIndexChanges;
 import org.vikela.core.kernel.RequestRejectedException;
 
 /** Translates between the village names of an app and the village indexes of the catalog. */
@@ -29,13 +30,14 @@ final class Audiences {
   /** Uses the roster's latest entry, since a worker may have moved. */
   boolean includesSelf(VillageSet villages) {
     Member self = Objects.requireNonNull(membership.findMember(membership.getSelf().index()));
-    return villages.containsVillage(self.villageIndex());
+    return villages.all() || resolveIndexes(villages).get(self.villageIndex());
   }
 
   /** Returns the narrowest scope that all devices of the listed {@code villages} replicate. */
   Scope computeScope(VillageSet villages) {
+    BitSet indexes = resolveIndexes(villages);
     return membership.listMembers().stream()
-        .filter(member -> member.isActiveDevice() && villages.indexes().get(member.villageIndex()))
+        .filter(member -> member.isActiveDevice() && indexes.get(member.villageIndex()))
         .map(member -> member.enrolment().district())
         .filter(district -> !district.isEmpty())
         .distinct()
@@ -52,8 +54,9 @@ final class Audiences {
       return;
     }
     Map<String, Boolean> isReachedByVillage = new TreeMap<>();
+    BitSet indexes = resolveIndexes(villages);
     for (Member member : membership.listMembers()) {
-      if (member.isActiveDevice() && villages.indexes().get(member.villageIndex())) {
+      if (member.isActiveDevice() && indexes.get(member.villageIndex())) {
         Scope scope = Scope.fromDistrict(member.enrolment().district());
         isReachedByVillage.merge(
             member.enrolment().village(), scopes.contains(scope), Boolean::logicalOr);
@@ -82,6 +85,7 @@ final class Audiences {
                     .computeIfAbsent(Names.getComparisonKey(name), key -> new BitSet())
                     .set(index));
     BitSet indexes = new BitSet();
+    Map<Integer, Integer> nameHashes = new HashMap<>();
     for (String village : audience.villages()) {
       BitSet matches = indexesByKey.get(Names.getComparisonKey(village));
       if (matches == null) {
@@ -90,18 +94,24 @@ final class Audiences {
             "village '" + village + "' is not in the roster");
       }
       indexes.or(matches);
+      matches.stream()
+          .forEach(index -> nameHashes.put(index, VillageIndexChanges.hashName(village)));
     }
-    return audience.everyone() ? VillageSet.ALL : new VillageSet(false, indexes);
+    return audience.everyone() ? VillageSet.ALL : new VillageSet(false, indexes, nameHashes);
   }
 
   /** Omits the villages that this device's roster does not have yet. */
   Audience toAudience(VillageSet villages) {
     return new Audience(
         villages.all(),
-        villages.indexes().stream()
+        resolveIndexes(villages).stream()
             .mapToObj(index -> getNamesByIndex().get(index))
             .filter(Objects::nonNull)
             .collect(Collectors.toList()));
+  }
+
+  private BitSet resolveIndexes(VillageSet villages) {
+    return villages.resolveIndexes(membership.getRoster().getVillageIndexChanges());
   }
 
   private Map<Integer, String> getNamesByIndex() {

@@ -177,7 +177,7 @@ public final class CatalogEditor {
                   Math.max(wallMillis, findMaxOrderKey() + 1)),
               extensionMicros);
     } else if (!first.statement().text().equals(text)
-        || !first.statement().villages().equals(villages)
+        || !first.statement().villages().hasSameIndexes(villages)
         || first.statement().ttlMicros() != ttlMicros) {
       throw new RequestRejectedException(
           Reason.CONFLICT,

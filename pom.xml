@@ -34,6 +34,8 @@
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
     <!-- One test JVM for each eight cores, and at least one. -->
     <forkCount>0.125C</forkCount>
+    <!-- By default each of up to 20 concurrent test JVMs may take a quarter of the memory. -->
+    <argLine>-Xmx4g</argLine>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.disabled>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:InvalidParam:OFF -Xep:InvalidInlineTag:OFF -Xep:InvalidBlockTag:OFF -Xep:InvalidLink:OFF -Xep:EmptyBlockTag:OFF -Xep:AlmostJavadoc:OFF -Xep:NotJavadoc:OFF -Xep:UnescapedEntity:OFF -Xep:EscapedEntity:OFF -Xep:UnrecognisedJavadocTag:OFF</errorprone.disabled>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.vikela -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</nullaway.options>

@@ -21,5 +21,11 @@ inbox's records when a receipt needs it, so stores of earlier releases need no m
 A second receipt that passed an earlier release names fewer than two disks. Its note warns once two members may have been lost
 since it was saved.
 
-**What stays.** A false warning lasts until the sender's next receipt from a surviving disk. A loss that nobody announces is not
+**Results.** Three facility burn runs of 100 seeds each ended with 129 lost notes, all warned, and with 616 warnings among 10,623 notes
+whose text every member had. So up to 83% of the warnings were false, under far more restores than a district has. That count
+includes overdue `unconfirmed` notes and notes that did lose an attachment; it was not split by cause. `SurvivingHolderTest`, whose
+sender is never restored, has no false warning but for `unconfirmed` notes after her next receipt in 100 seeds. No outside run has measured this yet.
+
+**What stays.** A false warning lasts until the sender's next receipt from a surviving disk, and for good if her own restore has lost the
+anchor of its stream. A loss that nobody announces is not
 reported. Nothing is sent again automatically: the lost disk may have shown the note, and its tombstone is lost too.

@@ -35,7 +35,28 @@ would have added a second sender to every dispute. She sends a warning, which hi
 records the receipt, and a colleague repeats an unconfirmed warning after a day. If every member warned at once, a clinic of five would ring the hospital five times.
 
 A late photo is added to the onward note, so that it appears under its question and reaches a records system. It would expire with
-that note, so after half its lifetime, or from a colleague, it travels in a reply. A photo that a colleague completes first can be sent twice.
+that note, so after half its lifetime, or from a colleague, it travels in a reply, or in a repeat of its form. A photo that a colleague completes first can be sent twice.
+
+## Versions across members
+Each onward note first had its own pass, which named only its sender's notes and raised a warning that never fell. Testers found ten
+ways in which a hospital ended with two versions, an old one or none. A pass now reads all versions of the referral and all members' notes to
+one destination (`OnwardVersions.Series`), and sends what that destination lacks.
+
+| How a hospital links two members' copies | Why not |
+| --- | --- |
+| `correctedIds`, across senders | A member cannot name a copy that her colleague sent at the same time. |
+| The form's `deprecatedID` | Only forms have it, and it keeps a rejected edit after its original for good. |
+| **The key of the referral's version, the keys of its earlier versions, and a round** | Chosen. Members who have not met compute equal values, so their copies are repeats. |
+
+The hospital compares each new copy with those that share a key, if each sender serves the other's address, and states the result as facts.
+
+| How a version becomes valid again | Why not |
+| --- | --- |
+| Lower the warning | A sender's retraction cannot be undone, release 0.5.0 shows only the texts, and a records system would need a post that undoes a correction. |
+| **Send it again in a higher round** | Chosen. Warnings still only rise. It needs the content: after a deletion the pass only undoes `sent_onward`. |
+
+A series counts as recalled only if a recall is known. Inferring that from the lack of a request would let a member who lacks the first version's
+record retract a valid copy. A warning is not spread to the repeats of its note, since a nurse may retract one of two equal requests.
 
 ## What the burn test found
 The hospital sent outcomes to the other members only while the onward note's sender was a member. After her revocation they reached nobody

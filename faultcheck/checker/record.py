@@ -204,14 +204,32 @@ class Record:
         """A device retracts its onward note by itself, once that note's referral is retracted."""
         item = self.notes[message_id].first if message_id in self.notes else {}
         return bool(self.list_effective_calls("retract", message_id, time)) or (
-            item.get("onward") == "referral" and self.may_be_retracted(item["in_reply_to"], time)
+            item.get("onward") == "referral" and self.may_be_withdrawn(item["in_reply_to"], time)
+        )
+
+    def may_be_withdrawn(self, referral_id, time):
+        """Returns whether a clinic had a cause to retract the onward note of `referral_id`."""
+        referral = self.notes[referral_id]
+        return self.may_be_retracted(referral_id, time) or any(
+            self.may_be_retracted(version_id, time)
+            for version_id in self.list_versions_of(referral_id)
+            if self.notes[version_id].latest >= referral.earliest
         )
 
     def list_versions_of(self, message_id):
         """Returns the ids of the notes that corrections connect with `message_id`."""
         links = [{key, note.first.get("corrects")} for key, note in self.notes.items()]
         links = [link for link in links if None not in link]
+        item = self.notes[message_id].first if message_id in self.notes else {}
         version_ids = {message_id}
+        if item.get("onward") == "referral":
+            # Any member may send a version onward.
+            version_ids.update(
+                note.first["message_id"]
+                for referral_id in self.list_versions_of(item["in_reply_to"])
+                for note in self.onward_notes.get(referral_id, [])
+                if note.first["destination"] == item["destination"]
+            )
         while any(link & version_ids and link - version_ids for link in links):
             version_ids.update(*(link for link in links if link & version_ids))
         return version_ids

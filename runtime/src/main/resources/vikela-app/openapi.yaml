@@ -1696,14 +1696,14 @@ components:
         reply_to: {type: string, description: "The facility that the answered note was sent to. Send an answer there, not to the sender."}
         reply_to_name: {type: string}
         repeated_as: {type: array, items: {type: integer}, description: "The indexes of this note's repeats that precede it, and so may have been listed without repeat_of"}
-        repeat_of: {type: string, description: "The message_id of an earlier note that its sender has sent again, with resend_of or after a restore. Only notes with an Idempotency-Key are recognized"}
+        repeat_of: {type: string, description: "The message_id of an earlier note that its sender has sent again, with resend_of or after a restore. Only notes with an Idempotency-Key are recognized, and onward notes with one version of a referral, from any member"}
         quarantined_body_base64: {type: string, description: "The body of a quarantined note, whose body_base64 is null"}
         in_reply_to: {type: string, description: The message_id of the note that this one answers}
         author: {type: string, description: "Who wrote the note, as stated on the sending device; not verified"}
         onward: {$ref: "#/components/schemas/OnwardKind"}
         origin: {$ref: "#/components/schemas/Origin"}
         retracts: {type: string, description: The message_id of the same sender's note that this one retracts}
-        corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived"}
+        corrects: {type: string, description: "The message_id of the same sender's note that this one replaces, which may never have arrived. An onward note can replace one of its sender's colleague"}
         retracted_by: {type: string, description: The message_id of the retraction of this note}
         disputed_by: {type: string, description: "The message_id of a revoked handset's retraction of this note, which no person has accepted or rejected. Show a warning, and do not forward the note"}
         rejected_retraction: {type: string, description: The message_id of a retraction of this note that a person has rejected}

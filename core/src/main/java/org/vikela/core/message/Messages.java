@@ -176,7 +176,10 @@ public final class Messages {
    * the request may have another extension.
    */
   public OutboxEntry send(NoteRequest request, long extensionMicros) {
-    return saveNote(onward.completeResend(request), extensionMicros, conversations::requireRootId);
+    NoteRequest completed = onward.completeResend(request);
+    OutboxEntry entry = saveNote(completed, extensionMicros, conversations::requireRootId);
+    onward.resendComment(completed, entry, extensionMicros);
+    return entry;
   }
 
   /** Saves a reply to an onward note of {@code referralId}, which a colleague may have sent. */

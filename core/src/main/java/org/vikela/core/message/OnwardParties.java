@@ -39,6 +39,10 @@ record OnwardParties(
     }
     List<Integer> addresses =
         new ArrayList<>(StatusFacts.resolveStatus(record.facts()).listOnwardAddresses());
+    inbox
+        .getOnward()
+        .listNotes(record.requireNote().messageId())
+        .forEach(sent -> addresses.add(sent.destination()));
     if (!record.facts().listSubjects(Fact.ONWARD_FROM).isEmpty()) {
       Optional.ofNullable(ReceivedOnwardNotes.findReferralAddress(membership, record))
           .ifPresent(addresses::add);

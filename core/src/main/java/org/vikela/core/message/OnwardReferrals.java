@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -21,6 +22,7 @@ import org.vikela.core.message.api.NoteOrigin;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Onward;
 import org.vikela.core.message.api.OutboxEntry;
+import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.OnwardFacts;
 import org.vikela.core.message.inbox.OriginProof;
@@ -63,29 +65,73 @@ final class OnwardReferrals {
     String key = request.idempotencyKey();
     OutboxEntry entry = key == null ? null : outbox.findFirstAnswer(key);
     if (entry == null) {
-      entry = messages.send(createCopy(referral, request), extensionMicros);
+      entry = messages.send(createCopy(referral, request, false), extensionMicros);
       inbox.getEditor().markEntry(referral.index(), new InboxMarks.Update(true, null, null, null));
     } else {
       requireSameRequest(referral, request, entry);
     }
     if (request.body().length > 0) {
-      messages.send(
-          new NoteRequest(
-                  request.destination(),
-                  request.body(),
-                  request.priority(),
-                  request.ttlMicros(),
-                  TEXT_TYPE,
-                  "onward-comment:" + MessageIds.format(entry.messageId()))
-              .withReferences(entry.messageId(), null)
-              .withAuthor(request.author()),
-          extensionMicros);
+      sendComment(entry, request, extensionMicros);
     }
     return entry;
   }
 
+  /** Returns the comment that was sent with the note {@code onwardId}. */
+  @Nullable OutboxEntry findComment(long onwardId) {
+    OutboxEntry first = outbox.findFirstAnswer(createCommentKey(onwardId));
+    return first == null ? null : outbox.findEntry(first.messageId());
+  }
+
+  /** Repeats the comment of a resent onward note, unless its new destination has or will get it. */
+  void resendComment(NoteRequest request, OutboxEntry resend, long extensionMicros) {
+    OutboxEntry comment =
+        request.resendOf() == null || request.onward() == null
+            ? null
+            : findComment(request.resendOf());
+    NoteContent content = comment == null ? null : outbox.findContent(comment.messageId());
+    if (comment == null || content == null || findComment(resend.messageId()) != null) {
+      return;
+    }
+    OutboxEntry original = outbox.findEntry(Objects.requireNonNull(request.resendOf()));
+    boolean needed =
+        comment.isRecalled()
+            ? original != null && original.isRecalled()
+            : comment.destination().index() != resend.destination().index()
+                || (comment.state() != OutboxState.SAVED
+                    && comment.state() != OutboxState.DELIVERED);
+    if (needed) {
+      NoteRequest repeated =
+          new NoteRequest(
+              request.destination(),
+              content.body(),
+              request.priority(),
+              request.ttlMicros(),
+              "",
+              null);
+      sendComment(resend, repeated.withAuthor(content.author()), extensionMicros);
+    }
+  }
+
+  private void sendComment(OutboxEntry onwardNote, NoteRequest comment, long extensionMicros) {
+    messages.send(
+        new NoteRequest(
+                comment.destination(),
+                comment.body(),
+                comment.priority(),
+                comment.ttlMicros(),
+                TEXT_TYPE,
+                createCommentKey(onwardNote.messageId()))
+            .withReferences(onwardNote.messageId(), null)
+            .withAuthor(comment.author()),
+        extensionMicros);
+  }
+
+  private static String createCommentKey(long onwardId) {
+    return "onward-comment:" + MessageIds.format(onwardId);
+  }
+
   /** Returns the onward note for {@code referral}, with the addressing of {@code request}. */
-  NoteRequest createCopy(InboxEntry referral, NoteRequest request) {
+  NoteRequest createCopy(InboxEntry referral, NoteRequest request, boolean automatic) {
     NoteContent content = requireValidReferral(referral, request.destination());
     long referralId = Objects.requireNonNull(referral.messageId());
     NoteOrigin earlier = OriginProof.findOrigin(membership, content);
@@ -112,19 +158,31 @@ final class OnwardReferrals {
         .withReferences(referralId, request.resendOf())
         .withAttachments(files)
         .withAuthor(earlier == null ? describeWriter(referral, content) : content.author())
-        .withOnward(addGrant(onward, request.destination(), positions));
+        .withOnward(addressCopy(onward, request.destination(), positions, automatic));
   }
 
-  private Onward addGrant(Onward onward, String destinationId, List<Long> positions) {
+  /** Returns {@code onward} with the version and the grant for {@code destinationId}. */
+  private Onward addressCopy(
+      Onward onward, String destinationId, List<Long> positions, boolean automatic) {
     Member destination = membership.findDestination(destinationId);
-    return destination == null || membership.findFacility(onward.referralDestination()) == null
-        ? onward
-        : new Onward(
-            onward.kind(),
-            onward.referralId(),
-            onward.referralDestination(),
-            onward.origin(),
-            OnwardGrant.signGrant(membership, onward.referralId(), destination.index(), positions));
+    if (destination == null) {
+      return onward;
+    }
+    Onward.Version version =
+        facts
+            .readVersions(onward.referralId())
+            .selectSeries(destination.index())
+            .createVersion(automatic);
+    return new Onward(
+        onward.kind(),
+        onward.referralId(),
+        onward.referralDestination(),
+        onward.origin(),
+        membership.findFacility(onward.referralDestination()) == null
+            ? new byte[0]
+            : OnwardGrant.signGrant(
+                membership, onward.referralId(), destination.index(), version.round(), positions),
+        version);
   }
 
   /** Gives a resend that has the body of an onward note, or of its update, that note's field. */
@@ -138,19 +196,27 @@ final class OnwardReferrals {
         || !Arrays.equals(content.body(), request.body())) {
       return request;
     }
-    OnwardGrant grant = OnwardGrant.decode(onward.grant());
-    if (grant != null) {
-      onward = addGrant(onward, request.destination(), grant.positions());
-    }
     InboxEntry referral = inbox.findEntryOrTombstone(onward.referralId());
     if (onward.kind() != Onward.Kind.REFERRAL || referral == null) {
       return request.withOnward(onward);
     }
     String key = request.idempotencyKey();
-    if (key == null || outbox.findFirstAnswer(key) == null) {
+    OutboxEntry first = key == null ? null : outbox.findFirstAnswer(key);
+    NoteContent saved = first == null ? null : outbox.findContent(first.messageId());
+    if (first == null) {
       requireUnchanged(onward.referralId());
     }
-    return request.withOnward(onward).withReferences(onward.referralId(), request.resendOf());
+    OnwardGrant grant = OnwardGrant.decode(onward.grant());
+    // The first request has changed the series, so a repeat would compute another round.
+    Onward addressed =
+        saved != null && saved.onward() != null
+            ? saved.onward()
+            : addressCopy(
+                onward,
+                request.destination(),
+                grant == null ? List.of() : grant.positions(),
+                false);
+    return request.withOnward(addressed).withReferences(onward.referralId(), request.resendOf());
   }
 
   /** Call this after the note {@code entry} was saved with {@code content}. */
@@ -165,6 +231,7 @@ final class OnwardReferrals {
           onward.referralId(),
           entry.messageId(),
           entry.destination().index(),
+          onward.version().round(),
           membership.getSelf().index());
       for (AttachmentList.Item item : listArrived(referral)) {
         if (hasName(content.attachments().stream(), item)) {

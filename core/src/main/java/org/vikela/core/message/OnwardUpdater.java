@@ -3,11 +3,14 @@ package org.vikela.core.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -28,6 +31,7 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.OnwardFacts;
+import org.vikela.core.message.inbox.OnwardVersions;
 import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.outbox.OutboxLog;
@@ -37,9 +41,9 @@ import org.vikela.core.wire.ByteReader;
 
 /**
  * Sends the destination of an onward note what has since happened to its referral: attachments, a
- * retraction or a correction. Each pass compares the referral with the facts of what was sent, so a
- * repeat sends nothing, and any member acts for a colleague who is away. Only its sender can
- * retract an onward note or add to it, so the others send replies to it.
+ * retraction or a correction. Each pass compares the referral's versions with the facts of what was
+ * sent, so a repeat sends nothing, and any member acts for a colleague who is away. Only its sender
+ * can retract an onward note or add to it, so the others send replies to it.
  */
 public final class OnwardUpdater {
   /** The id of each referral whose pass is due or was rejected, or whose warning has no receipt. */
@@ -111,8 +115,28 @@ public final class OnwardUpdater {
   /** Call this after the sent note with {@code messageId} was cancelled or retracted. */
   void onNoteRecalled(long messageId) {
     Long referralId = outbox.findInReplyTo(messageId);
-    if (referralId != null && !facts.listNotes(referralId).isEmpty()) {
-      schedulePass(referralId);
+    if (referralId == null || facts.listNotes(referralId).isEmpty()) {
+      return;
+    }
+    OutboxEntry comment = messages.getOnward().findComment(messageId);
+    if (comment != null && messages.getRecalls().isCancellable(comment)) {
+      messages.getRecalls().cancelNote(comment.messageId());
+    }
+    // A resend may precede the pass, and its round depends on this recall.
+    recordRecalls(facts.listNotes(referralId));
+    schedulePass(referralId);
+  }
+
+  /** A pass records its warning before it retracts a note, so any other recall is a person's. */
+  private void recordRecalls(List<OnwardFacts.OnwardNote> notes) {
+    for (OnwardFacts.OnwardNote note : notes) {
+      OutboxEntry own = outbox.findEntry(note.messageId());
+      if (own != null
+          && own.isRecalled()
+          && !note.recalled()
+          && note.warningCode() != Onward.Kind.RETRACTED.getCode()) {
+        facts.recordRecall(note);
+      }
     }
   }
 
@@ -125,14 +149,11 @@ public final class OnwardUpdater {
 
   private void runPasses() {
     for (long referralId : new ArrayList<>(dueIds)) {
+      recordRecalls(facts.listNotes(referralId));
+      OnwardVersions versions = facts.readVersions(referralId);
       boolean finished = true;
-      for (OnwardFacts.OnwardNote note : facts.listNotes(referralId)) {
-        try {
-          finished &= updateNote(referralId, note);
-        } catch (RequestRejectedException e) {
-          // The outbox is full or busy, or the roster lacks the destination. Each ends by itself.
-          finished = false;
-        }
+      for (int destination : versions.listDestinations()) {
+        finished &= updateDestination(versions, destination);
       }
       if (finished) {
         dueIds.remove(referralId);
@@ -145,43 +166,82 @@ public final class OnwardUpdater {
   }
 
   /** Returns false if a later pass may have more to do, although the referral does not change. */
-  private boolean updateNote(long referralId, OnwardFacts.OnwardNote note) {
-    InboxEntry referral = Objects.requireNonNull(inbox.findEntryOrTombstone(referralId));
-    OutboxEntry own = outbox.findEntry(note.messageId());
-    Member destination = Correspondents.describeMember(membership, note.destination());
+  private boolean updateDestination(OnwardVersions versions, int destinationIndex) {
+    Member destination = Correspondents.describeMember(membership, destinationIndex);
+    OnwardVersions.Series series = versions.selectSeries(destinationIndex);
+    List<OnwardFacts.OnwardNote> notes = new ArrayList<>(series.listNotes());
+    notes.removeIf(note -> !mayUpdate(note));
+    if (notes.isEmpty() || membership.isWithdrawn()) {
+      return true;
+    }
+    boolean reachable = !destination.revoked() && destinationIndex != membership.getSelf().index();
+    boolean finished = true;
+    for (OnwardFacts.OnwardNote note : notes) {
+      updateStatement(series, note);
+      finished &= !reachable || runStep(() -> updateNote(versions.getLatestId(), series, note));
+    }
+    if (reachable && series.needsCopy()) {
+      finished &= runStep(() -> !sendCopy(versions.getLatestId(), series));
+    }
+    return finished;
+  }
+
+  private static boolean runStep(BooleanSupplier step) {
+    try {
+      return step.getAsBoolean();
+    } catch (RequestRejectedException e) {
+      // The outbox is full or busy, or the roster lacks the destination. Each ends by itself.
+      return false;
+    }
+  }
+
+  private boolean mayUpdate(OnwardFacts.OnwardNote note) {
+    return outbox.findEntry(note.messageId()) != null
+        || membership.isRecipient(
+            membership.getSelf().index(), getReferral(note).destination().index());
+  }
+
+  /** A referral is not shown as sent onward by a note that its destination no longer acts on. */
+  private void updateStatement(OnwardVersions.Series series, OnwardFacts.OnwardNote note) {
+    facts.stateAutomaticNote(note, membership.getSelf().index());
     if (note.recalled()
-        || destination.revoked()
-        || membership.isWithdrawn()
-        || destination.index() == membership.getSelf().index()
-        || (own == null
-            && !membership.isRecipient(
-                membership.getSelf().index(), referral.destination().index()))) {
+        || series.isRecalled()
+        || (note.warningCode() >= Onward.Kind.CORRECTED.getCode()
+            && facts.findWarning(note.referralId()) == null)) {
+      facts.undoStatement(note);
+    }
+  }
+
+  private boolean updateNote(
+      long latestId, OnwardVersions.Series series, OnwardFacts.OnwardNote note) {
+    if (note.recalled()) {
+      OutboxEntry comment = messages.getOnward().findComment(note.messageId());
+      if (comment != null && !comment.isRecalled()) {
+        messages.getRecalls().retractNote(comment.messageId(), "", "");
+      }
       return true;
     }
-    Onward.Kind warning = facts.findWarning(referralId);
-    if (own != null && own.isRecalled() && warning != Onward.Kind.RETRACTED) {
-      facts.recordRecall(referralId, note);
-      return true;
-    }
-    boolean warned = warning == null || warnDestination(warning, referral, note, own);
-    if (warning == Onward.Kind.CORRECTED) {
-      sendCorrection(referralId, note, own);
-    } else if (warning != Onward.Kind.RETRACTED) {
-      sendAttachments(referral, note, own);
+    Onward.Kind warning = series.findWarning(note);
+    boolean warned =
+        warning == null || warnDestination(warning, note, findRetraction(series, note, latestId));
+    if ((warning == null || warning == Onward.Kind.DISPUTED)
+        && note.warningCode() < Onward.Kind.CORRECTED.getCode()
+        && !series.isReplaced(note)) {
+      sendAttachments(series, note);
     }
     return warned;
   }
 
   /** Returns whether {@code warning} is delivered, or this device has given up. */
   private boolean warnDestination(
-      Onward.Kind warning,
-      InboxEntry referral,
-      OnwardFacts.OnwardNote note,
-      @Nullable OutboxEntry own) {
-    long referralId = Objects.requireNonNull(referral.messageId());
+      Onward.Kind warning, OnwardFacts.OnwardNote note, @Nullable InboxEntry retraction) {
+    long referralId = note.referralId();
+    OutboxEntry own = outbox.findEntry(note.messageId());
     // A colleague's warning only marks the note. Its sender's retraction also stops a forwarder.
     OutboxState state =
-        warning == Onward.Kind.RETRACTED && own != null ? retractOwnNote(referralId, own) : null;
+        warning == Onward.Kind.RETRACTED && own != null
+            ? retractOwnNote(note, own, retraction)
+            : null;
     if (note.warningCode() > warning.getCode()
         || (note.warningCode() == warning.getCode() && note.warningDelivered())) {
       return true;
@@ -203,7 +263,8 @@ public final class OnwardUpdater {
           && facts.getUnchangedMicros(referralId) < TAKEOVER_MICROS) {
         return false;
       } else if (sent == null) {
-        sent = messages.sendOnwardUpdate(createUpdate(warning, referral, note, key), referralId);
+        String reason = warning == Onward.Kind.RETRACTED ? readReason(retraction) : "";
+        sent = messages.sendOnwardUpdate(createUpdate(warning, note, reason, key), referralId);
       }
       state = Objects.requireNonNull(outbox.findEntry(sent.messageId())).state();
     }
@@ -212,13 +273,14 @@ public final class OnwardUpdater {
   }
 
   /** Returns the state of its retraction, or null if this device's index has changed since. */
-  private @Nullable OutboxState retractOwnNote(long referralId, OutboxEntry own) {
+  private @Nullable OutboxState retractOwnNote(
+      OnwardFacts.OnwardNote note, OutboxEntry own, @Nullable InboxEntry retraction) {
     if (own.state() == OutboxState.CANCELLED) {
       return OutboxState.CANCELLED;
     }
     OutboxEntry retracted = own;
     if (!own.isRecalled() && outbox.hasPresentSenderIndex(own.messageId())) {
-      InboxEntry retraction = findRetraction(referralId);
+      facts.recordWarning(note.referralId(), note.messageId(), Onward.Kind.RETRACTED, false);
       retracted =
           messages
               .getRecalls()
@@ -233,43 +295,56 @@ public final class OnwardUpdater {
     return messages.getRecalls().findRetractionState(retracted);
   }
 
-  private void sendCorrection(
-      long referralId, OnwardFacts.OnwardNote note, @Nullable OutboxEntry own) {
-    Long correctionId = facts.findCorrectionId(referralId);
-    InboxEntry correction = correctionId == null ? null : inbox.findEntryById(correctionId);
-    if (correctionId == null
-        || correction == null
-        || correction.kind() != InboxEntry.Kind.MESSAGE
-        || facts.findWarning(correctionId) != null
-        || facts.listNotes(correctionId).stream()
-            .anyMatch(sent -> sent.destination() == note.destination())) {
-      return;
+  /** Returns whether the version with {@code referralId} was readable, and so is sent. */
+  private boolean sendCopy(long referralId, OnwardVersions.Series series) {
+    InboxEntry referral = inbox.findEntryById(referralId);
+    InboxEntry.Message message = referral == null ? null : referral.message();
+    if (referral == null || message == null || referral.kind() != InboxEntry.Kind.MESSAGE) {
+      return false;
     }
+    OutboxEntry own =
+        series.listNotes().stream()
+            .map(note -> outbox.findEntry(note.messageId()))
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(OutboxEntry::index))
+            .orElse(null);
     boolean urgent =
-        Objects.requireNonNull(correction.message()).priority() == Priority.URGENT
-            || own == null
-            || own.priority() == Priority.URGENT;
+        message.priority() == Priority.URGENT || own == null || own.priority() == Priority.URGENT;
     NoteRequest request =
         messages
             .getOnward()
             .createCopy(
-                correction,
+                referral,
                 NoteRequest.of(
-                    getDestinationId(note),
+                    getDestinationId(series.listNotes().get(0)),
                     new byte[0],
-                    urgent ? Priority.URGENT : Priority.ROUTINE));
+                    urgent ? Priority.URGENT : Priority.ROUTINE),
+                true);
+    // The destination needs no correctedIds. They mark the earlier note in this device's outbox.
+    boolean correctsOwn =
+        own != null
+            && series.needsCopy()
+            && !own.isRecalled()
+            && own.state() != OutboxState.UNDELIVERABLE
+            && !own.destination().revoked()
+            && outbox.hasPresentSenderIndex(own.messageId());
     messages.send(
-        own != null && outbox.hasPresentSenderIndex(own.messageId())
-            ? request.withCorrectedIds(List.of(own.messageId()))
-            : request);
+        own != null && correctsOwn ? request.withCorrectedIds(List.of(own.messageId())) : request);
+    return true;
   }
 
   /**
    * An attachment expires with its note, so one that is added needs half of that note's lifetime.
+   * Otherwise it travels in a reply, or in a repeat of its form, without which an OpenRosa server
+   * takes no file.
    */
-  private void sendAttachments(
-      InboxEntry referral, OnwardFacts.OnwardNote note, @Nullable OutboxEntry own) {
-    long referralId = Objects.requireNonNull(referral.messageId());
+  private void sendAttachments(OnwardVersions.Series series, OnwardFacts.OnwardNote note) {
+    long referralId = note.referralId();
+    InboxEntry referral = getReferral(note);
+    InboxEntry.Message message = referral.message();
+    boolean isForm =
+        message != null && NoteContent.isSubmissionType(message.content().contentType());
+    OutboxEntry own = outbox.findEntry(note.messageId());
     NoteContent content = own == null ? null : outbox.findContent(own.messageId());
     boolean addable =
         own != null
@@ -285,16 +360,29 @@ public final class OnwardUpdater {
         item ->
             addable
                 ? OnwardReferrals.hasName(sent.stream().map(AttachmentList.Item::descriptor), item)
-                : facts.isAttachmentSent(referralId, note.messageId(), item.id().position()));
+                : facts.listNotes(referralId).stream()
+                    .filter(
+                        other ->
+                            isForm
+                                ? isEquivalent(note, other)
+                                : other.messageId() == note.messageId())
+                    .anyMatch(
+                        other ->
+                            facts.isAttachmentSent(
+                                referralId, other.messageId(), item.id().position())));
     List<Attachment> files = messages.getOnward().readAttachments(items);
     if (files.isEmpty()) {
       return;
     } else if (addable) {
       messages.getAttachments().addAttachments(note.messageId(), files);
+    } else if (isForm) {
+      // A copy that the series needs anyway has these files too.
+      if (series.needsCopy() || !sendCopy(referralId, series)) {
+        return;
+      }
     } else {
       messages.sendOnwardUpdate(
-          createUpdate(Onward.Kind.ATTACHMENTS, referral, note, null).withAttachments(files),
-          referralId);
+          createUpdate(Onward.Kind.ATTACHMENTS, note, "", null).withAttachments(files), referralId);
     }
     items.stream()
         .filter(
@@ -303,14 +391,18 @@ public final class OnwardUpdater {
             item -> facts.recordAttachment(referralId, note.messageId(), item.id().position()));
   }
 
+  private static boolean isEquivalent(OnwardFacts.OnwardNote note, OnwardFacts.OnwardNote other) {
+    return !other.recalled()
+        && other.destination() == note.destination()
+        && other.round().number() >= note.round().number();
+  }
+
   /** A warning is urgent, and outlives an onward note with a default time to live. */
   private NoteRequest createUpdate(
       Onward.Kind kind,
-      InboxEntry referral,
       OnwardFacts.OnwardNote note,
+      String reason,
       @Nullable String idempotencyKey) {
-    long referralId = Objects.requireNonNull(referral.messageId());
-    String reason = kind == Onward.Kind.RETRACTED ? readReason(findRetraction(referralId)) : "";
     return new NoteRequest(
             getDestinationId(note),
             (BODIES.get(kind) + (reason.isEmpty() ? "" : "\n\n" + reason)).getBytes(UTF_8),
@@ -319,13 +411,26 @@ public final class OnwardUpdater {
             OnwardReferrals.TEXT_TYPE,
             idempotencyKey)
         .withReferences(note.messageId(), null)
-        .withOnward(new Onward(kind, referralId, referral.destination().index(), new byte[0]));
+        .withOnward(
+            new Onward(
+                kind, note.referralId(), getReferral(note).destination().index(), new byte[0]));
   }
 
-  private @Nullable InboxEntry findRetraction(long referralId) {
-    Long retractionId = facts.findRetractionId(referralId);
-    InboxEntry retraction = retractionId == null ? null : inbox.findEntryById(retractionId);
-    return retraction == null || retraction.message() == null ? null : retraction;
+  private InboxEntry getReferral(OnwardFacts.OnwardNote note) {
+    return Objects.requireNonNull(inbox.findEntryOrTombstone(note.referralId()));
+  }
+
+  /** A destination whose notes a nurse has recalled does not get the worker's reason. */
+  private @Nullable InboxEntry findRetraction(
+      OnwardVersions.Series series, OnwardFacts.OnwardNote note, long latestId) {
+    return Stream.of(note.referralId(), latestId)
+        .filter(id -> !series.isRecalled())
+        .map(facts::findRetractionId)
+        .filter(Objects::nonNull)
+        .map(inbox::findEntryById)
+        .filter(retraction -> retraction != null && retraction.message() != null)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Bounds the result, so that it fits a note after any other text. */
@@ -338,6 +443,8 @@ public final class OnwardUpdater {
   }
 
   private String getDestinationId(OnwardFacts.OnwardNote note) {
-    return Correspondents.describeMember(membership, note.destination()).enrolment().deviceId();
+    Member destination = Correspondents.describeMember(membership, note.destination());
+    membership.getIdClaims().requireSameOwner(destination);
+    return destination.enrolment().deviceId();
   }
 }

@@ -36,10 +36,15 @@
  * <h2>Onward referrals</h2>
  *
  * <p>The member who sent a referral onward adds a late attachment to the onward note, or after half
- * its lifetime sends it in a reply. She passes a retraction on as a retraction, and a correction as
- * a warning and a new onward note. A colleague sends replies and warnings instead, and each member
- * repeats a colleague's warning that has had no receipt for a day. Retracting an onward note undoes
- * its {@code sent_onward}.
+ * its lifetime sends it in a reply, or in a repeat of a form. She passes a retraction on as a
+ * retraction, and a correction as a warning and a new onward note. A colleague sends warnings in
+ * place of retractions, and each member repeats a colleague's warning that has had no receipt for a
+ * day. The destination links the onward notes of all members as corrections and repeats.
+ *
+ * <p>A version that is valid again after a dispute is sent again, and replaces all earlier copies.
+ * An automatic copy is stated as {@code sent_onward} once its referral is read. Cancelling or
+ * retracting an onward note recalls its comment and undoes its {@code sent_onward}. Unless another
+ * request for that destination stands, it also retracts the other versions there, and none follows.
  *
  * <h2>Deletion and retention</h2>
  *

@@ -11,7 +11,9 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteStatus;
 import org.vikela.core.message.api.Onward;
 import org.vikela.core.message.inbox.StatusFacts;
+import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /**
  * Once the faults end, the hospital has the clinic's warnings and photos, and its outcomes reach
@@ -36,6 +38,10 @@ record OnwardProgressCheck(
         nurses.stream().filter(world.listEnrolled()::contains).findFirst().orElseThrow();
     TestDevice doctor =
         doctors.stream().filter(world.listEnrolled()::contains).findFirst().orElseThrow();
+    // A correction that has followed by itself is stated as sent onward once it is read.
+    for (InboxEntry entry : TestApp.readInbox(nurse)) {
+      new TestInbox(nurse).markEntries(TestInbox.READ, entry.index());
+    }
     List<Runnable> outcomeChecks = new ArrayList<>();
     for (InboxEntry copy : doctor.read(run::listOnwardNotes)) {
       long referralId = copy.message().content().onward().referralId();

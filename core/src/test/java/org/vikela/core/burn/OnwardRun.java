@@ -290,8 +290,16 @@ final class OnwardRun implements NetworkObserver {
       }
     }
     Onward.Kind warning = messages.findOriginWarning(message.messageId());
+    // The retraction of a later version also ends one whose correction was never sent onward.
+    boolean retracted =
+        referral.versions.stream()
+            .skip(referral.versions.indexOf(referral))
+            .anyMatch(version -> version.retracted);
+    // A revocation disputes a correction that has followed unread.
+    boolean disputable =
+        referral.versions.indexOf(referral) > 0 && world.isWithdrawn(referral.worker, 0);
     world.assertTrue(
-        referral.retracted || (warning != Onward.Kind.RETRACTED && message.retractionId() == null),
+        retracted || (warning != Onward.Kind.RETRACTED && message.retractionId() == null),
         "nobody retracted the referral",
         entry);
     world.assertTrue(
@@ -299,7 +307,10 @@ final class OnwardRun implements NetworkObserver {
         "nobody corrected the referral",
         entry);
     world.assertTrue(
-        referral.retracted || referral.corrected || warning == null,
+        referral.retracted
+            || referral.corrected
+            || warning == null
+            || (disputable && warning == Onward.Kind.DISPUTED),
         "nobody changed the referral",
         entry);
   }

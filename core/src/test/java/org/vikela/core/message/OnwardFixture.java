@@ -86,7 +86,11 @@ abstract class OnwardFixture {
   }
 
   Optional<Onward.Kind> findWarning(TestDevice reader) {
+    return findWarning(reader, onwardId);
+  }
+
+  static Optional<Onward.Kind> findWarning(TestDevice reader, long messageId) {
     return reader.read(
-        services -> Optional.ofNullable(services.messages().findOriginWarning(onwardId)));
+        services -> Optional.ofNullable(services.messages().findOriginWarning(messageId)));
   }
 }

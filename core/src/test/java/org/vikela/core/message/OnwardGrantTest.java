@@ -92,12 +92,20 @@ class OnwardGrantTest extends OnwardFixture {
       withdrawNurse(signer);
     }
     int destination = signer.startsWith("another") ? hospital.index() : specialist.getIndex();
-    byte[] grant = OnwardGrant.signGrant(signerMembership, referralId, destination, List.of());
+    byte[] grant =
+        OnwardGrant.signGrant(
+            signerMembership, referralId, destination, Onward.Round.decode(0), List.of());
     NoteRequest claim =
         NoteRequest.of(specialist.getDeviceId(), new byte[1], Priority.URGENT)
             .withReferences(TestApp.sendNote(intern, specialist, "root"), null)
             .withOnward(
-                new Onward(Onward.Kind.REFERRAL, referralId, clinic.index(), new byte[0], grant));
+                new Onward(
+                    Onward.Kind.REFERRAL,
+                    referralId,
+                    clinic.index(),
+                    new byte[0],
+                    grant,
+                    Onward.Version.NONE));
     // The destination returns any grant that comes from a member.
     authority.getAuthority().addFacilityMembers(CLINIC, List.of(intern.getDeviceId()));
     send(intern, claim);

@@ -190,7 +190,7 @@ class SendOnwardTest extends OnwardFixture {
     network.runSessions(worker, nurseAway ? colleague : nurse, doctor);
 
     assertThat(findWarning(doctor)).contains(Onward.Kind.CORRECTED);
-    assertThat(TestApp.getMessage(doctor, onwardId).correctionId() == null).isEqualTo(nurseAway);
+    assertThat(TestApp.getMessage(doctor, onwardId).correctionId()).isNotNull();
     network.runSessions(nurse, colleague, doctor, nurse, doctor);
     assertThat(TestApp.readTexts(doctor)).hasSize(3).containsOnlyOnce("4 years");
     assertThatThrownBy(() -> sendOnward(nurse, referralId, HOSPITAL, null))

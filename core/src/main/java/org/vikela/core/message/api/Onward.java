@@ -1,6 +1,8 @@
 package org.vikela.core.message.api;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.wire.FieldReader;
@@ -14,14 +16,51 @@ import org.vikela.core.wire.FieldWriter;
  * @param referralDestination the roster index of the address at which that referral arrived
  * @param origin who first wrote the referral, encoded; empty unless the kind is {@code REFERRAL}
  * @param grant an encoded {@code OnwardGrant}; empty unless the note copies a facility's referral
+ * @param version {@link Version#NONE} unless the kind is {@code REFERRAL}
  */
 public record Onward(
-    Kind kind, long referralId, int referralDestination, byte[] origin, byte[] grant) {
+    Kind kind,
+    long referralId,
+    int referralDestination,
+    byte[] origin,
+    byte[] grant,
+    Version version) {
   private static final int KIND_TAG = 1;
   private static final int REFERRAL_ID_TAG = 2;
   private static final int REFERRAL_DESTINATION_TAG = 3;
   private static final int ORIGIN_TAG = 4;
   private static final int GRANT_TAG = 5;
+  private static final int VERSION_KEY_TAG = 6;
+  private static final int EARLIER_KEY_TAG = 7;
+  private static final int ROUND_TAG = 8;
+
+  /**
+   * The position of a copy among the copies of one referral that any member sends to one
+   * destination (journal/onward-referrals.md).
+   *
+   * @param key identifies the referral's version on every member
+   * @param earlierKeys those of the versions that it replaces
+   */
+  public record Version(long key, List<Long> earlierKeys, Round round) {
+    public static final Version NONE = new Version(0, List.of(), new Round(0, false));
+  }
+
+  /**
+   * @param number rises when a destination must discard what it was told, as after a rejection. A
+   *     copy replaces those with a lower one, whatever their versions.
+   * @param automatic whether the device sent the copy with no request
+   */
+  public record Round(long number, boolean automatic) {
+    private static final long MAX_CODE = Integer.MAX_VALUE;
+
+    public static Round decode(long code) {
+      return new Round((code & MAX_CODE) / 2, (code & 1) == 1);
+    }
+
+    public long encode() {
+      return 2 * number + (automatic ? 1 : 0);
+    }
+  }
 
   /** What the note is. The last three are warnings, each of which subsumes those before it. */
   public enum Kind {
@@ -56,7 +95,7 @@ public record Onward(
   }
 
   public Onward(Kind kind, long referralId, int referralDestination, byte[] origin) {
-    this(kind, referralId, referralDestination, origin, new byte[0]);
+    this(kind, referralId, referralDestination, origin, new byte[0], Version.NONE);
   }
 
   /** Returns null for a kind of a later release. */
@@ -69,7 +108,15 @@ public record Onward(
             fields.getLong(REFERRAL_ID_TAG),
             fields.getBounded(REFERRAL_DESTINATION_TAG, Member.MAX_VERSION),
             fields.getBytes(ORIGIN_TAG),
-            fields.hasField(GRANT_TAG) ? fields.getBytes(GRANT_TAG) : new byte[0]);
+            fields.hasField(GRANT_TAG) ? fields.getBytes(GRANT_TAG) : new byte[0],
+            fields.hasField(VERSION_KEY_TAG)
+                ? new Version(
+                    fields.getLong(VERSION_KEY_TAG),
+                    fields.listLongs(EARLIER_KEY_TAG).stream()
+                        .limit(NoteContent.MAX_CORRECTED_IDS)
+                        .collect(Collectors.toList()),
+                    Round.decode(fields.getVarint(ROUND_TAG, 0)))
+                : Version.NONE);
   }
 
   public FieldWriter encode() {
@@ -79,6 +126,12 @@ public record Onward(
             .writeLong(REFERRAL_ID_TAG, referralId)
             .writeVarint(REFERRAL_DESTINATION_TAG, referralDestination)
             .writeBytes(ORIGIN_TAG, origin);
+    if (!version.equals(Version.NONE)) {
+      fields
+          .writeLong(VERSION_KEY_TAG, version.key)
+          .writeNonZero(ROUND_TAG, version.round.encode());
+      version.earlierKeys.forEach(key -> fields.writeLong(EARLIER_KEY_TAG, key));
+    }
     return grant.length == 0 ? fields : fields.writeBytes(GRANT_TAG, grant);
   }
 }

@@ -113,7 +113,21 @@ public enum Fact {
    * The subject is a member, who has read the note and lacks an attachment while the version is
    * odd.
    */
-  AWAITS_ATTACHMENTS(48);
+  AWAITS_ATTACHMENTS(48),
+  /** The subject is a note that passes this one on, and the version its {@code Onward.Round}. */
+  ONWARD_ROUND(56),
+  /**
+   * The subject is the key of this onward note's version. The version is its round's code plus 1.
+   */
+  ORIGIN_VERSION(57),
+  /** The subject is the key of an earlier version of this onward note's referral. */
+  ORIGIN_FOLLOWS(58),
+  /** The subject is an onward note, of any sender, that this one replaces. */
+  ORIGIN_REPLACES(59),
+  /** The subject is an onward note, of any sender, that replaces this one. */
+  ORIGIN_REPLACED_BY(60),
+  /** The subject is an onward note, of any sender, with this one's version and round. */
+  ORIGIN_REPEATS(61);
 
   private final int code;
 

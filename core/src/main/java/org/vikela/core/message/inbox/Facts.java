@@ -110,6 +110,13 @@ public final class Facts {
                 new Key(firstCode, Long.MIN_VALUE), new Key(lastCode + 1L, Long.MIN_VALUE))));
   }
 
+  /** Returns the facts about {@code subject}. */
+  Facts selectSubject(long subject) {
+    NavigableMap<Key, Value> selected = new TreeMap<>(values);
+    selected.keySet().removeIf(key -> key.subject != subject);
+    return new Facts(selected);
+  }
+
   /** Returns these facts without {@code fact}, whatever its subject. */
   Facts omitSubjects(Fact fact) {
     NavigableMap<Key, Value> remaining = new TreeMap<>(values);

@@ -14,8 +14,9 @@ import org.vikela.core.message.api.NoteEvent;
 record FormIds(@Nullable Long instanceDigest, @Nullable Long deprecatedDigest) {
   static final FormIds NONE = new FormIds(null, null);
 
+  /** An onward note has none: its version may be valid again after a rejected edit. */
   static FormIds parseContent(@Nullable NoteContent content) {
-    OdkHeader header = findHeader(content);
+    OdkHeader header = content != null && content.onward() != null ? null : findHeader(content);
     return header == null
         ? NONE
         : new FormIds(

@@ -39,9 +39,11 @@ record NoteResolver(
     DEPRECATES
   }
 
-  /** The notes and tombstones of an inbox. A note refers only to those of its own sender. */
+  /** The notes and tombstones of an inbox. Only {@link OriginLinks} joins those of two senders. */
   interface Records {
     @Nullable InboxRecord findRecord(int sender, long messageId);
+
+    @Nullable InboxRecord findRecord(long messageId);
 
     /** Returns the ids of the notes with {@code link} to {@code subject}, in order of arrival. */
     List<Long> listLinks(Link link, int sender, long subject);
@@ -202,6 +204,7 @@ record NoteResolver(
   List<Long> listDependentIds(InboxRecord note, Set<Long> expandedIds) {
     List<Long> ids = VersionGraph.listAdjacentIds(records, note, expandedIds);
     ids.addAll(note.facts().listSubjects(Fact.RETRACTED_BY));
+    ids.addAll(OriginLinks.listLinkedIds(note));
     Long retractedId = note.findRetractedId();
     if (retractedId != null) {
       ids.add(retractedId);
@@ -242,6 +245,10 @@ record NoteResolver(
    * order that all members share, and the others follow in order of arrival.
    */
   private List<InboxRecord> listRequestGroup(InboxRecord note) {
+    List<InboxRecord> copies = new OriginLinks(this).listCopies(note);
+    if (copies.size() > 1) {
+      return copies;
+    }
     List<Long> ids = listRequestIds(note);
     List<InboxRecord> group = findRecords(note, ids.size() < 2 ? List.of() : ids);
     group.sort(
@@ -269,6 +276,7 @@ record NoteResolver(
    */
   private boolean mayStandFor(InboxRecord original, InboxRecord repeat) {
     return (!isQuarantined(original) || isQuarantined(repeat))
+        && !new OriginLinks(this).isOnlyOriginalWithdrawn(original, repeat)
         && (original.stream().destination() == repeat.stream().destination()
             || (isPersonal(repeat)
                 && listRetractions(original).isEmpty()
@@ -301,12 +309,23 @@ record NoteResolver(
     if (namedIds.isEmpty() && note.requireNote().formIds().deprecatedDigest() != null) {
       namedIds = listIds(possible.listEarlierNotes());
     }
-    return new Versions(
-        correctionId,
-        disputedId,
-        correctionId == null && disputedId == null ? findMissingCorrectionId(applied) : null,
-        namedIds,
-        isApplied(note) ? listReplacedIds(note, applied, namedIds) : List.of());
+    Versions versions =
+        new Versions(
+            correctionId,
+            disputedId,
+            correctionId == null && disputedId == null ? findMissingCorrectionId(applied) : null,
+            namedIds,
+            isApplied(note) ? listReplacedIds(note, applied, namedIds) : List.of());
+    return new OriginLinks(this).addVersions(note, versions);
+  }
+
+  /** Returns {@code note} and the applied notes with its version, the first one sent first. */
+  List<InboxRecord> listCopies(InboxRecord note) {
+    List<InboxRecord> copies = new OriginLinks(this).listCopies(note);
+    return copies.size() > 1
+        ? copies
+        : new VersionGraph(records, note, other -> isInScope(note, other) && isApplied(other))
+            .listCopies();
   }
 
   private List<Long> listReplacedIds(InboxRecord note, VersionGraph applied, List<Long> namedIds) {
@@ -333,7 +352,7 @@ record NoteResolver(
     return null;
   }
 
-  private boolean isApplied(InboxRecord note) {
+  boolean isApplied(InboxRecord note) {
     return judgeContent(note) == Verdict.APPLIED;
   }
 

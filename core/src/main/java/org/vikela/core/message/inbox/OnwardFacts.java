@@ -22,7 +22,9 @@ public final class OnwardFacts {
    */
   public record OnwardNote(
       long messageId,
+      long referralId,
       int destination,
+      Onward.Round round,
       long warningCode,
       boolean warningDelivered,
       boolean recalled) {}
@@ -45,15 +47,10 @@ public final class OnwardFacts {
             });
   }
 
-  /** Returns whether the inbox has the note with {@code messageId}, or its tombstone. */
-  public boolean hasRecord(long messageId) {
-    return log.getRecords().findNote(messageId) != null;
-  }
-
   /** Returns the header of the facility's note or tombstone with {@code referralId}. */
   public @Nullable NoteHeader findHeader(long referralId) {
     FacilityNotes.Note note = log.getFacilityNotes().findNote(referralId);
-    return note == null || !hasRecord(referralId) ? null : note.header();
+    return note == null || log.getRecords().findNote(referralId) == null ? null : note.header();
   }
 
   /** Returns the {@link Onward} field of a received note, unless that is erased or quarantined. */
@@ -70,11 +67,18 @@ public final class OnwardFacts {
             id ->
                 new OnwardNote(
                     id,
+                    referralId,
                     (int) facts.getVersion(Fact.ONWARD_NOTE, id) - 1,
+                    Onward.Round.decode(facts.getVersion(Fact.ONWARD_ROUND, id)),
                     facts.getVersion(Fact.ONWARD_WARNED, id) / 2,
                     facts.getVersion(Fact.ONWARD_WARNED, id) % 2 == 1,
                     facts.getVersion(Fact.ONWARD_RECALLED, id) > 0))
         .collect(Collectors.toList());
+  }
+
+  /** Returns the versions of the referral with {@code referralId}, and their onward notes. */
+  public OnwardVersions readVersions(long referralId) {
+    return new OnwardVersions(log.getResolver(), this, requireRecord(referralId).record);
   }
 
   /** Returns the value of {@link Onward#origin} for a readable referral. */
@@ -92,12 +96,14 @@ public final class OnwardFacts {
     InboxRecord record = requireRecord(referralId).record;
     NoteResolver.Status status = log.getResolver().resolveNote(record);
     long code = record.facts().getVersion(Fact.ORIGIN_WARNING, referralId);
-    if (status.findRetractionId(NoteResolver.Verdict.APPLIED) != null) {
+    if (status.findRetractionId(NoteResolver.Verdict.APPLIED) != null
+        || status.ownVerdict() == NoteResolver.Verdict.REJECTED) {
       code = Onward.Kind.RETRACTED.getCode();
     } else if (status.correctionId() != null || status.missingCorrectionId() != null) {
       code = Math.max(code, Onward.Kind.CORRECTED.getCode());
     } else if (status.findRetractionId(NoteResolver.Verdict.DISPUTED) != null
-        || status.disputedCorrectionId() != null) {
+        || status.disputedCorrectionId() != null
+        || status.ownVerdict() == NoteResolver.Verdict.DISPUTED) {
       code = Math.max(code, Onward.Kind.DISPUTED.getCode());
     }
     return Onward.Kind.findByCode(code);
@@ -110,11 +116,6 @@ public final class OnwardFacts {
         .findRetractionId(NoteResolver.Verdict.APPLIED);
   }
 
-  /** Returns the latest note that replaces the referral. */
-  public @Nullable Long findCorrectionId(long referralId) {
-    return log.getResolver().resolveNote(requireRecord(referralId).record).correctionId();
-  }
-
   /** Returns the time on the age clock since the facts of the referral last changed here. */
   public long getUnchangedMicros(long referralId) {
     return log.getAgeMicros() - requireRecord(referralId).changedMicros;
@@ -124,14 +125,39 @@ public final class OnwardFacts {
     return readFacts(referralId).getVersion(Fact.ONWARD_ATTACHMENT, onwardId + position) > 0;
   }
 
-  /** Also states {@code SENT_ONWARD}, for the referral's sender. */
-  public void recordNote(long referralId, long onwardId, int destination, int authorIndex) {
-    log.getStatuses()
-        .mergeStatements(
-            requireRecord(referralId),
-            log.getStatuses()
-                .encodeSentOnward(onwardId, destination, authorIndex)
-                .withVersion(Fact.ONWARD_NOTE, onwardId, destination + 1L));
+  /** Unless the note is automatic, also states {@code SEEN} and {@code SENT_ONWARD}. */
+  public void recordNote(
+      long referralId, long onwardId, int destination, Onward.Round round, int authorIndex) {
+    Facts facts =
+        Facts.NONE
+            .withVersion(Fact.ONWARD_NOTE, onwardId, destination + 1L)
+            .withVersion(Fact.ONWARD_ROUND, onwardId, round.encode());
+    if (round.automatic()) {
+      mergeFacts(referralId, facts);
+    } else {
+      log.getStatuses()
+          .mergeStatements(
+              requireRecord(referralId),
+              facts.mergeWith(
+                  log.getStatuses().encodeSentOnward(onwardId, destination, authorIndex)));
+    }
+  }
+
+  /**
+   * States {@code SENT_ONWARD} for an automatic note, once its referral is read or deleted. That
+   * state subsumes {@code SEEN}, so it would earlier end the reminders of an unopened correction.
+   */
+  public void stateAutomaticNote(OnwardNote note, int authorIndex) {
+    StoredRecord stored = requireRecord(note.referralId);
+    Facts facts = stored.record.facts();
+    long statementId = StatusFacts.deriveId(note.messageId, note.destination);
+    if (note.round.automatic()
+        && facts.getVersion(Fact.STATUS, statementId) == 0
+        && (facts.isSet(Fact.READ) || facts.isSet(Fact.DELETED))) {
+      Facts statements =
+          log.getStatuses().encodeSentOnward(note.messageId, note.destination, authorIndex);
+      log.getStatuses().mergeStatements(stored, statements.selectSubject(statementId));
+    }
   }
 
   public void recordAttachment(long referralId, long onwardId, int position) {
@@ -144,17 +170,20 @@ public final class OnwardFacts {
         referralId, Fact.ONWARD_WARNED, onwardId, 2L * warning.getCode() + (delivered ? 1 : 0));
   }
 
-  /** Also corrects the statement of {@link #recordNote}. */
-  public void recordRecall(long referralId, OnwardNote note) {
-    log.getStatuses()
-        .mergeStatements(
-            requireRecord(referralId),
-            Facts.NONE
-                .withVersion(Fact.ONWARD_RECALLED, note.messageId, 1)
-                .withVersion(
-                    Fact.STATUS_REPLACED,
-                    StatusFacts.deriveId(note.messageId, note.destination),
-                    ReferralState.SEEN.getCode()));
+  public void recordRecall(OnwardNote note) {
+    mergeFact(note.referralId, Fact.ONWARD_RECALLED, note.messageId, 1);
+  }
+
+  /** Corrects the statement {@code SENT_ONWARD} about {@code note}. */
+  public void undoStatement(OnwardNote note) {
+    long statementId = StatusFacts.deriveId(note.messageId, note.destination);
+    if (readFacts(note.referralId).getVersion(Fact.STATUS, statementId) > 0) {
+      log.getStatuses()
+          .mergeStatements(
+              requireRecord(note.referralId),
+              Facts.NONE.withVersion(
+                  Fact.STATUS_REPLACED, statementId, ReferralState.SEEN.getCode()));
+    }
   }
 
   /** Adds what the address with {@code statedAtIndex} has stated about its copy of the referral. */
@@ -170,8 +199,11 @@ public final class OnwardFacts {
   }
 
   void mergeFact(long messageId, Fact fact, long subject, long version) {
-    log.getEditor()
-        .mergeFacts(requireRecord(messageId), Facts.NONE.withVersion(fact, subject, version));
+    mergeFacts(messageId, Facts.NONE.withVersion(fact, subject, version));
+  }
+
+  void mergeFacts(long messageId, Facts facts) {
+    log.getEditor().mergeFacts(requireRecord(messageId), facts);
   }
 
   private StoredRecord requireRecord(long messageId) {

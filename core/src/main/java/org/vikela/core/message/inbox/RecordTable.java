@@ -103,6 +103,12 @@ public final class RecordTable implements NoteResolver.Records {
   }
 
   @Override
+  public @Nullable InboxRecord findRecord(long messageId) {
+    StoredRecord stored = findNote(messageId);
+    return stored == null ? null : stored.record;
+  }
+
+  @Override
   public List<Long> listLinks(NoteResolver.Link link, int sender, long subject) {
     List<Long> ids = new ArrayList<>();
     byte[] row = transaction.get(getTable(link), encodeLinkKey(sender, subject));

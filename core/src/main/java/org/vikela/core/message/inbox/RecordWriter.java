@@ -211,8 +211,7 @@ final class RecordWriter {
     Deque<Long> pendingIds = new ArrayDeque<>(resolver.listDependentIds(changed, expandedIds));
     while (!pendingIds.isEmpty()) {
       long id = pendingIds.remove();
-      StoredRecord dependent =
-          visitedIds.add(id) ? records.findNote(changed.stream().sender(), id) : null;
+      StoredRecord dependent = visitedIds.add(id) ? records.findNote(id) : null;
       if (dependent != null) {
         refreshRecord(dependent);
         pendingIds.addAll(resolver.listDependentIds(dependent.record, expandedIds));

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.message.api.Onward;
 import org.vikela.core.message.note.FacilityFields;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.wire.ByteWriter;
@@ -21,6 +22,7 @@ import org.vikela.core.wire.MalformedDataException;
 public record OnwardGrant(
     long referralId,
     int destination,
+    Onward.Round round,
     int signer,
     long incarnation,
     List<Long> positions,
@@ -32,15 +34,21 @@ public record OnwardGrant(
   private static final int INCARNATION_TAG = 4;
   private static final int POSITION_TAG = 5;
   private static final int SIGNATURE_TAG = 6;
+  private static final int ROUND_TAG = 7;
 
   /** Returns an encoded grant of this device. */
   public static byte[] signGrant(
-      Membership membership, long referralId, int destination, List<Long> positions) {
+      Membership membership,
+      long referralId,
+      int destination,
+      Onward.Round round,
+      List<Long> positions) {
     Member self = membership.getSelf();
     byte[] signed =
         new OnwardGrant(
                 referralId,
                 destination,
+                round,
                 self.index(),
                 self.getFirstIncarnation(),
                 positions,
@@ -48,6 +56,15 @@ public record OnwardGrant(
             .encodeSignedFields();
     return new FieldWriter(new ByteWriter().writeRaw(signed))
         .writeBytes(SIGNATURE_TAG, membership.getPrivateKeys().sign(SIGNATURE_PURPOSE, signed))
+        .toByteArray();
+  }
+
+  /** Returns an encoded grant with no signature, which only names the referral. */
+  static byte[] encodeUnsigned(long referralId) {
+    OnwardGrant grant =
+        new OnwardGrant(referralId, 0, Onward.Round.decode(0), 0, 0, List.of(), new byte[0]);
+    return new FieldWriter(new ByteWriter().writeRaw(grant.encodeSignedFields()))
+        .writeBytes(SIGNATURE_TAG, grant.signature)
         .toByteArray();
   }
 
@@ -60,6 +77,7 @@ public record OnwardGrant(
           : new OnwardGrant(
               fields.getLong(REFERRAL_ID_TAG),
               fields.getBounded(DESTINATION_TAG, Member.MAX_VERSION),
+              Onward.Round.decode(fields.getVarint(ROUND_TAG, 0)),
               fields.getBounded(SIGNER_TAG, Member.MAX_VERSION),
               fields.getVarint(INCARNATION_TAG),
               fields.listLongs(POSITION_TAG),
@@ -76,6 +94,7 @@ public record OnwardGrant(
   boolean isValid(Membership membership, NoteHeader header) {
     Member handset = membership.findHandset(signer, incarnation);
     return handset != null
+        && signature.length > 0
         && membership
             .getRoster()
             .hadFacilityKeySince(
@@ -90,6 +109,7 @@ public record OnwardGrant(
         new FieldWriter()
             .writeLong(REFERRAL_ID_TAG, referralId)
             .writeVarint(DESTINATION_TAG, destination)
+            .writeNonZero(ROUND_TAG, round.encode())
             .writeVarint(SIGNER_TAG, signer)
             .writeVarint(INCARNATION_TAG, incarnation);
     positions.forEach(position -> fields.writeLong(POSITION_TAG, position));

@@ -123,14 +123,18 @@ public final class StatusReceiver {
     } catch (MalformedDataException e) {
       return Result.UNUSABLE;
     }
-    Result result =
-        grant == null || log.findEntry(messageId) != null
-            ? mergeStatus(messageId, sender.index(), facts)
-            : mergeGrantedStatus(messageId, sender.index(), facts, grant);
+    Result result = mergeStatus(messageId, sender.index(), facts, grant);
     if (result == Result.CONFIRMED) {
       receiptConsumer.accept(plaintext.receipt());
     }
     return result;
+  }
+
+  /** {@code grant} is null unless {@code messageId} is an onward note of this device's facility. */
+  Result mergeStatus(long messageId, int authorIndex, Facts facts, @Nullable OnwardGrant grant) {
+    return grant == null || log.findEntry(messageId) != null
+        ? mergeOwnStatus(messageId, authorIndex, facts)
+        : mergeGrantedStatus(messageId, authorIndex, facts, grant);
   }
 
   /** Records the onward note {@code onwardId}, which the outbox lacks, and merges its status. */
@@ -142,33 +146,35 @@ public final class StatusReceiver {
       if (header == null
           || !membership.isRecipient(authorIndex, grant.destination())
           || !grant.isValid(membership, header)) {
-        // The referral, or a later roster, may yet arrive.
+        // The referral, a later roster or a colleague's facts may yet arrive.
         return Result.UNAUTHORIZED;
       }
-      onward.recordNote(referralId, onwardId, grant.destination(), grant.signer());
+      onward.recordNote(referralId, onwardId, grant.destination(), grant.round(), grant.signer());
       grant
           .positions()
           .forEach(position -> onward.recordAttachment(referralId, onwardId, position.intValue()));
     }
-    return mergeStatus(referralId, authorIndex, facts);
+    boolean relayed =
+        relayStatus(
+            referralId,
+            note ->
+                note.messageId() == onwardId
+                    && membership.isRecipient(authorIndex, note.destination()),
+            facts);
+    return relayed ? Result.CONFIRMED : Result.UNAUTHORIZED;
   }
 
   /**
-   * {@code messageId} is a sent note, or a received one that a colleague has sent onward. An
-   * outcome of a deleted note is counted but not confirmed, unless it is passed on, since nobody
+   * An outcome of a deleted note is counted but not confirmed, unless it is passed on, since nobody
    * will read it.
    */
-  Result mergeStatus(long messageId, int authorIndex, Facts facts) {
+  private Result mergeOwnStatus(long messageId, int authorIndex, Facts facts) {
     OutboxEntry entry = log.findEntry(messageId);
-    if (entry == null
-        || (!membership.isRecipient(authorIndex, entry.destination().index())
-            && !log.wasFacilityMember(messageId, authorIndex))) {
-      if (relayStatus(
-          messageId, note -> membership.isRecipient(authorIndex, note.destination()), facts)) {
-        return Result.CONFIRMED;
-      }
-      // A colleague may yet report that she has sent the received note onward.
-      return entry == null && !onward.hasRecord(messageId) ? Result.UNUSABLE : Result.UNAUTHORIZED;
+    if (entry == null) {
+      return Result.UNUSABLE;
+    } else if (!membership.isRecipient(authorIndex, entry.destination().index())
+        && !log.wasFacilityMember(messageId, authorIndex)) {
+      return Result.UNAUTHORIZED;
     }
     mergeFacts(entry, facts);
     Long answeredId = log.findInReplyTo(messageId);

@@ -231,7 +231,7 @@ public final class StatusSender {
       return false;
     }
     // A sender who has lost her outbox needs the grant as her colleagues do.
-    sealStatus(record, sender, record.requireNote().messageId(), facts, readGrant(record));
+    sealStatus(record, sender, facts, readGrant(record));
     return !sender.revoked();
   }
 
@@ -249,13 +249,14 @@ public final class StatusSender {
       return;
     }
     long referralId = record.facts().listSubjects(Fact.ONWARD_FROM).get(0);
-    byte[] grant = readGrant(record);
+    byte[] signed = readGrant(record);
+    byte[] grant = signed.length > 0 ? signed : OnwardGrant.encodeUnsigned(referralId);
     membership.listRecipients(address).stream()
         .map(membership::findMember)
         .filter(member -> member != null && !member.revoked() && !isWriter(record, member))
         .filter(member -> member.index() != address)
         .limit(MAX_COLLEAGUE_COUNT)
-        .forEach(colleague -> sealStatus(record, colleague, referralId, facts, grant));
+        .forEach(colleague -> sealStatus(record, colleague, facts, grant));
   }
 
   private byte[] readGrant(InboxRecord record) {
@@ -266,18 +267,15 @@ public final class StatusSender {
     return field == null ? new byte[0] : field.grant();
   }
 
-  /**
-   * {@code recipient} knows the note of {@code record} by {@code subjectId}. A {@code grant} names
-   * that id, so the envelope then has the id of {@code record}.
-   */
-  private void sealStatus(
-      InboxRecord record, Member recipient, long subjectId, Facts facts, byte[] grant) {
+  /** {@code grant} is empty, or names the referral that the note of {@code record} passes on. */
+  private void sealStatus(InboxRecord record, Member recipient, Facts facts, byte[] grant) {
     Key key = new Key(record.requireNote().messageId(), recipient.index());
     List<Long> statementIds = facts.listSubjects(Fact.STATUS);
     int selfIndex = membership.getSelf().index();
     if (recipient.index() == selfIndex) {
-      if (receiver.mergeStatus(subjectId, selfIndex, facts) == StatusReceiver.Result.CONFIRMED) {
-        editor.recordDelivery(key.messageId, statementIds);
+      if (receiver.mergeStatus(key.messageId, selfIndex, facts, OnwardGrant.decode(grant))
+          == StatusReceiver.Result.CONFIRMED) {
+        recordDelivery(key.messageId, selfIndex, statementIds);
       }
       return;
     }
@@ -290,11 +288,8 @@ public final class StatusSender {
     if (incarnations.findUndeliverableReason(stream) != null) {
       return;
     }
-    byte[] envelope =
-        grant.length == 0
-            ? NoteEnvelope.encodeStatus(subjectId, facts.encode())
-            : NoteEnvelope.addGrant(
-                NoteEnvelope.encodeStatus(key.messageId, facts.encode()), grant);
+    byte[] encoded = NoteEnvelope.encodeStatus(key.messageId, facts.encode());
+    byte[] envelope = grant.length == 0 ? encoded : NoteEnvelope.addGrant(encoded, grant);
     SealedNote sealed = cipher.sealAlone(createHeader(stream), recipient, envelope);
     SealedStatus subsumed = statusesByKey.remove(key);
     if (subsumed != null) {
@@ -330,7 +325,20 @@ public final class StatusSender {
   private void recordReceipt(ReceiptHash hash) {
     SealedStatus status = statusesByHash.get(hash);
     if (status != null) {
-      editor.recordDelivery(status.messageId, status.statementIds);
+      recordDelivery(status.messageId, status.recipient, status.statementIds);
+    }
+  }
+
+  /** A colleague's receipt counts only once the handset that sent the note is withdrawn. */
+  private void recordDelivery(long messageId, int recipient, List<Long> statementIds) {
+    InboxRecord record = editor.findRecord(messageId);
+    Member sender = record == null ? null : membership.findMember(record.stream().sender());
+    if (record == null
+        || sender == null
+        || sender.index() == recipient
+        || sender.revoked()
+        || !isWriter(record, sender)) {
+      editor.recordDelivery(messageId, statementIds);
     }
   }
 

@@ -32,7 +32,10 @@ def list_attachments(item):
 
 
 def count_causes(record, note, referral):
-    """Counts the sender's idempotency keys. A correction is also sent onward with no request."""
+    """Counts the sender's idempotency keys.
+
+    A correction is also sent onward with no request, and so is a version whose dispute has ended.
+    """
     destination = note.first["destination"]
     keys = {
         call["key"]
@@ -45,7 +48,8 @@ def count_causes(record, note, referral):
         for other in record.onward_notes.get(version_id, [])
         if other is not note
     )
-    return len(keys) + follows_correction
+    follows_dispute = record.may_be_disputed(referral.first["message_id"], note.latest)
+    return len(keys) + follows_correction + follows_dispute
 
 
 def find_unrequested_onward_notes(record):
@@ -119,7 +123,7 @@ def index_updates(record):
 def has_warning_cause(record, warning, referral, time):
     """A warning about `referral` is passed on too, if it was itself sent onward."""
     referral_id = referral.first["message_id"]
-    is_retracted = record.may_be_retracted(referral_id, time)
+    is_retracted = record.may_be_withdrawn(referral_id, time)
     is_corrected = any(
         record.notes[version_id].earliest < time and "corrects" in record.notes[version_id].first
         for version_id in record.list_versions_of(referral_id) - {referral_id}
@@ -127,12 +131,7 @@ def has_warning_cause(record, warning, referral, time):
     has_cause = {
         "retracted": is_retracted,
         "corrected": is_corrected,
-        "disputed": (is_retracted or is_corrected)
-        and any(
-            version.earliest < time and version.item["sender_status"] in ("revoked", "unverified")
-            for entry in record.list_showings(referral)
-            for version in entry.list_versions()
-        ),
+        "disputed": record.may_be_disputed(referral_id, time),
     }[warning]
     if not has_cause and referral.first.get("onward") == "referral":
         return has_warning_cause(record, warning, record.notes[referral.first["in_reply_to"]], time)

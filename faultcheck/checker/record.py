@@ -210,10 +210,24 @@ class Record:
     def may_be_withdrawn(self, referral_id, time):
         """Returns whether a clinic had a cause to retract the onward note of `referral_id`."""
         referral = self.notes[referral_id]
-        return self.may_be_retracted(referral_id, time) or any(
+        return bool(self.list_effective_calls("reject", referral_id, time)) or any(
             self.may_be_retracted(version_id, time)
             for version_id in self.list_versions_of(referral_id)
-            if self.notes[version_id].latest >= referral.earliest
+            if version_id == referral_id or self.notes[version_id].earliest > referral.earliest
+        )
+
+    def may_be_disputed(self, referral_id, time):
+        """Returns whether a revocation may have put a version of the referral in doubt."""
+        versions = [self.notes[version_id] for version_id in self.list_versions_of(referral_id)]
+        if self.notes[referral_id].first.get("onward") == "referral" and self.may_be_disputed(
+            self.notes[referral_id].first["in_reply_to"], time
+        ):
+            return True
+        return (len(versions) > 1 or self.may_be_retracted(referral_id, time)) and any(
+            version.earliest < time and version.item["sender_status"] in ("revoked", "unverified")
+            for note in versions
+            for entry in self.list_showings(note)
+            for version in entry.list_versions()
         )
 
     def list_versions_of(self, message_id):

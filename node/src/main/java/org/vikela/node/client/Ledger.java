@@ -110,8 +110,9 @@ final class Ledger implements Closeable {
    * @param deprecatedId the one that the server accepted, empty for none, or null before acceptance
    */
   record Version(String key, String instanceId, @Nullable String deprecatedId) {
+    /** The versions of an onward referral can come from different members of a clinic. */
     static String createKey(JsonNode entry, String messageId) {
-      return entry.path("sender").asText() + " " + messageId;
+      return (entry.has("onward") ? "" : entry.path("sender").asText()) + " " + messageId;
     }
   }
 

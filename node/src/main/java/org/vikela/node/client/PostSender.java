@@ -157,7 +157,10 @@ final class PostSender {
       byte[] earlier =
           inbox
               .findNoteOrTombstone(messageId)
-              .filter(found -> found.path("sender").equals(entry.path("sender")))
+              .filter(
+                  found ->
+                      found.path("sender").equals(entry.path("sender"))
+                          || (found.has("onward") && entry.has("onward")))
               .map(OpenRosaServer::decodeDocument)
               .orElse(new byte[0]);
       ids.add(sent == null ? SubmissionIds.getInstanceId(earlier) : sent.instanceId());

@@ -20,8 +20,8 @@ each device that was pushed to. All have one format, encrypted for the laptop's 
 ## What cannot be known
 
 Take two histories: a laptop cancels a code after its backup, or does not. It dies before a push. The restored files are equal in both, so no
-rule can keep the code in one and refuse it in the other. The default refuses in both: a code is confirmed only on the machine that issued it, through a
-device's copy, or by `invitations --confirm`. The state directory and the devices hold only confirmed codes, so no flag is stored, and
+rule can keep the code in one and refuse it in the other. The default refuses in both: a code is confirmed only on the machine that issued it, through the
+copy on a device that was not restored since, or by `invitations --confirm`. The state directory and the devices hold only confirmed codes, so no flag is stored, and
 a restored laptop cannot confirm its own codes by pushing twice.
 
 Renewing all codes after a restore was rejected, since it voids cards that are already in the villages.

@@ -107,7 +107,7 @@ record Features(
         advisor,
         uplinks,
         membership,
-        new LaptopBackups(kernel.getTransaction(), membership.getRoster()),
+        new LaptopBackups(kernel, membership.getRoster()),
         drafts,
         forms,
         new PinStore(kernel, membership),

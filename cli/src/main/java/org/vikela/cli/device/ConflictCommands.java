@@ -23,6 +23,30 @@ import picocli.CommandLine.Parameters;
 final class ConflictCommands {
   private ConflictCommands() {}
 
+  /** Returns the enrolment with {@code number}, which an id with only one does not need. */
+  static Member selectEnrolment(
+      ProgramAuthority authority, String memberId, @Nullable Integer number) {
+    List<Member> enrolments = authority.listEnrolments(memberId);
+    int chosen = number != null ? number : enrolments.size() == 1 ? 1 : 0;
+    if (enrolments.isEmpty()) {
+      authority.getMember(memberId);
+      throw new IllegalArgumentException("'" + memberId + "' is revoked");
+    } else if (chosen < 1 || chosen > enrolments.size()) {
+      throw new IllegalArgumentException(
+          IntStream.range(0, enrolments.size())
+              .mapToObj(offset -> "%d: %s".formatted(offset + 1, describe(enrolments.get(offset))))
+              .map(Terminal::escapeControls)
+              .collect(Collectors.joining("\n", "give --number, with one of\n", "")));
+    }
+    return enrolments.get(chosen - 1);
+  }
+
+  private static String describe(Member member) {
+    Enrolment enrolment = member.enrolment();
+    return "'%s' in village '%s', roster index %d"
+        .formatted(enrolment.name(), enrolment.village(), member.index());
+  }
+
   @Command(
       name = "merge",
       description = "Add another laptop's changes from its roster.bin, without a device.",
@@ -86,31 +110,10 @@ final class ConflictCommands {
 
     @Override
     void runCommand(ProgramDirectory program) throws IOException {
-      Member kept = program.changeRoster(authority -> authority.keepEnrolment(select(authority)));
+      Member kept =
+          program.changeRoster(
+              authority -> authority.keepEnrolment(selectEnrolment(authority, memberId, number)));
       printLine("Kept " + describe(kept) + ". " + ProgramCommand.PUSH_NOTICE);
-    }
-
-    private Member select(ProgramAuthority authority) {
-      authority.getMember(memberId);
-      List<Member> enrolments = authority.listEnrolments(memberId);
-      int chosen = number != null ? number : enrolments.size() == 1 ? 1 : 0;
-      if (enrolments.isEmpty()) {
-        throw new IllegalArgumentException("'" + memberId + "' is revoked");
-      } else if (chosen < 1 || chosen > enrolments.size()) {
-        throw new IllegalArgumentException(
-            IntStream.range(0, enrolments.size())
-                .mapToObj(
-                    offset -> "%d: %s".formatted(offset + 1, describe(enrolments.get(offset))))
-                .map(Terminal::escapeControls)
-                .collect(Collectors.joining("\n", "give --number, with one of\n", "")));
-      }
-      return enrolments.get(chosen - 1);
-    }
-
-    private static String describe(Member member) {
-      Enrolment enrolment = member.enrolment();
-      return "'%s' in village '%s', roster index %d"
-          .formatted(enrolment.name(), enrolment.village(), member.index());
     }
   }
 

@@ -2,15 +2,21 @@ package org.vikela.cli.device;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.Terminal;
 import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.CatalogCuts;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
+import org.vikela.node.program.Invitations;
 import org.vikela.node.program.ProgramDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,6 +43,11 @@ abstract class WithdrawalCommand implements Callable<Integer> {
     Member withdrawReplaced(ProgramAuthority authority, String deviceId) {
       return authority.revokeReplacedHandsets(deviceId);
     }
+
+    @Override
+    Member withdrawEnrolment(ProgramAuthority authority, Member enrolment) {
+      return authority.revokeEnrolment(enrolment);
+    }
   }
 
   /** The {@code program retire} command. */
@@ -56,6 +67,11 @@ abstract class WithdrawalCommand implements Callable<Integer> {
     Member withdrawReplaced(ProgramAuthority authority, String deviceId) {
       return authority.retireReplacedHandsets(deviceId);
     }
+
+    @Override
+    Member withdrawEnrolment(ProgramAuthority authority, Member enrolment) {
+      return authority.retireEnrolment(enrolment);
+    }
   }
 
   @Spec private CommandSpec spec;
@@ -71,6 +87,15 @@ abstract class WithdrawalCommand implements Callable<Integer> {
       description = "Only the handsets that were replaced. The current one keeps working.")
   private boolean replacedOnly;
 
+  @Option(
+      names = "--number",
+      paramLabel = "N",
+      description =
+          "Only this enrolment of an id that two laptops enrolled; 'program keep' lists them.")
+  private @Nullable Integer number;
+
+  abstract Member withdrawEnrolment(ProgramAuthority authority, Member enrolment);
+
   abstract List<Member> withdrawCurrent(ProgramDirectory program, List<String> ids)
       throws IOException;
 
@@ -78,16 +103,41 @@ abstract class WithdrawalCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
+    if (number != null && (replacedOnly || deviceIds.size() > 1)) {
+      throw new IllegalArgumentException("--number needs exactly one ID, and no --replaced");
+    }
     try (ProgramDirectory program = ProgramDirectory.open(directory)) {
+      Invitations invitations = new Invitations(directory, Clock.systemUTC());
+      Set<String> invitedIds = listInvitedIds(invitations, program.readRoster());
       List<Member> entries =
           replacedOnly
               ? program.changeRoster(this::withdrawAllReplaced)
-              : withdrawCurrent(program, deviceIds);
+              : number != null
+                  ? List.of(program.changeRoster(this::withdrawNumbered))
+                  : withdrawCurrent(program, deviceIds);
       Roster roster = program.readRoster();
       entries.forEach(entry -> printStandings(roster, entry));
+      invitedIds.removeAll(listInvitedIds(invitations, roster));
+      invitedIds.forEach(
+          id ->
+              printLine(
+                  "The open code of %s has ended too. For a new one, run 'vikela program invite DIR %s --replace'."
+                      .formatted(id, id)));
     }
     printLine(ProgramCommand.PUSH_NOTICE);
     return 0;
+  }
+
+  private static Set<String> listInvitedIds(Invitations invitations, Roster roster)
+      throws IOException {
+    return invitations.listOpenInvitations(roster).stream()
+        .map(invitation -> invitation.enrolment().deviceId())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Member withdrawNumbered(ProgramAuthority authority) {
+    return withdrawEnrolment(
+        authority, ConflictCommands.selectEnrolment(authority, deviceIds.get(0), number));
   }
 
   private List<Member> withdrawAllReplaced(ProgramAuthority authority) {

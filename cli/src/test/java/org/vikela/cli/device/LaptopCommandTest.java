@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.vikela.cli.VikelaCommand;
 import org.vikela.node.program.ProgramDirectory;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.store.DataDirectory;
 
 /** Headquarters, and a team's laptop for the district Siaya, in which juma works. */
 class LaptopCommandTest {
@@ -128,6 +130,39 @@ class LaptopCommandTest {
 
     runProgram(0, "keep", headquarters, "chw-7", "--number", "2");
     assertThat(runProgram(0, "conflicts", headquarters)).contains("no conflict");
+  }
+
+  @Test
+  void commandForAnIdOfTwoWorkersChangesOnlyTheChosenOne() throws IOException {
+    runProgram(0, "enroll", team, "chw-7", "--name", "Joy", "--village", "Kisian");
+    runProgram(0, "enroll", headquarters, "chw-7", "--name", "Ruth", "--village", "Butula");
+    runProgram(0, "facility", "create", headquarters, "ward", "amina");
+    runProgram(0, "merge", headquarters, team);
+    runProgram(0, "merge", team, headquarters);
+
+    for (String command : List.of("revoke", "retire")) {
+      assertThat(runProgram(2, command, headquarters, "chw-7")).contains("--number");
+    }
+    assertThat(runProgram(2, "enroll", headquarters, "chw-7", "--replace")).contains("--number");
+    assertThat(runProgram(2, "facility", "add", headquarters, "ward", "chw-7"))
+        .contains("--number");
+    assertThat(runProgram(2, "keep", headquarters, "chw-7")).contains("2: 'Joy'");
+    runProgram(0, "revoke", headquarters, "chw-7", "--number", "2");
+    runProgram(0, "revoke", team, "chw-7");
+
+    for (Path laptop : List.of(headquarters, team)) {
+      assertThat(DataDirectory.readRoster(ProgramDirectory.getRosterFile(laptop)).getMembers())
+          .filteredOn(member -> member.enrolment().deviceId().equals("chw-7") && !member.revoked())
+          .map(member -> member.enrolment().name())
+          .containsExactly("Ruth");
+    }
+  }
+
+  @Test
+  void retirementReportsTheCodeThatItEnds() {
+    runProgram(0, "invite", team, "juma", "--replace");
+
+    assertThat(runProgram(0, "retire", team, "juma")).contains("open code of juma has ended");
   }
 
   @Test

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.platform.Entropy;
 import org.vikela.core.wire.ByteReader;
@@ -19,7 +20,8 @@ import org.vikela.core.wire.ByteWriter;
  * </pre>
  *
  * <p>A handset that knows it is retired or replaced sets the highest bit of its index, and has its
- * generation as its hints. Only a device that knows of its revocation then dials it, to lock it.
+ * generation as its hints. Only a device that knows of its revocation then dials it, to lock it, or
+ * one that knows that headquarters has undone its withdrawal.
  */
 public final class AdvertCodec {
   static final int ADVERT_BYTES = 24;
@@ -31,6 +33,10 @@ public final class AdvertCodec {
   private static final byte[] FORMAT = {1};
   private static final int INDEX_BYTES = 3;
   private static final int WITHDRAWN_FLAG = 1 << 23;
+
+  /** In the hints of a withdrawn handset that knows of its revocation, above any generation. */
+  private static final long REVOKED_FLAG = 1L << 32;
+
   private static final int RANDOM_BYTES = GroupCipher.BLOCK_BYTES - INDEX_BYTES - HINT_BYTES;
   private static final GroupCipher.TagSizes TAG_SIZES = new GroupCipher.TagSizes(2, 5);
 
@@ -61,13 +67,19 @@ public final class AdvertCodec {
     byte[] block =
         new ByteWriter(GroupCipher.BLOCK_BYTES)
             .writeFixed(self.index() | (withdrawn ? WITHDRAWN_FLAG : 0), INDEX_BYTES)
-            .writeFixed(withdrawn ? self.generation() : hints, HINT_BYTES)
+            .writeFixed(withdrawn ? getWithdrawnHints(self) : hints, HINT_BYTES)
             .writeRaw(entropy.nextBytes(RANDOM_BYTES))
             .toByteArray();
     return new ByteWriter(ADVERT_BYTES)
         .writeRaw(FORMAT)
         .writeRaw(cipher.sealBlock(cipher.getGeneration(), block, FORMAT, TAG_SIZES))
         .toByteArray();
+  }
+
+  private long getWithdrawnHints(Member self) {
+    boolean isRevoked =
+        membership.getStanding(self.index(), self.getFirstIncarnation()) == Standing.REVOKED;
+    return self.generation() | (isRevoked ? REVOKED_FLAG : 0);
   }
 
   /**
@@ -91,8 +103,11 @@ public final class AdvertCodec {
     long hints = block.readFixed(HINT_BYTES);
     if ((index & WITHDRAWN_FLAG) != 0) {
       int ownerIndex = index - WITHDRAWN_FLAG;
-      return membership.getRoster().getStanding(ownerIndex, hints) == Standing.REVOKED
-              || membership.getRoster().hasMove(ownerIndex)
+      Roster roster = membership.getRoster();
+      return membership.isReinstated(ownerIndex, hints & ~REVOKED_FLAG)
+              || ((hints & REVOKED_FLAG) == 0
+                  && (roster.getStanding(ownerIndex, hints) == Standing.REVOKED
+                      || roster.hasMove(ownerIndex)))
           ? new Content(ownerIndex, 0, null, true)
           : null;
     }

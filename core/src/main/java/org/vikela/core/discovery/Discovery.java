@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.Parameter;
@@ -193,12 +192,12 @@ public final class Discovery {
     }
   }
 
-  /** A retired or replaced handset must still hear of a revocation, which locks its notes. */
+  /**
+   * A retired or replaced handset must still hear of a revocation, which locks its notes. One that
+   * a team's laptop has stopped must hear if headquarters keeps it.
+   */
   private AdvertInterval getWithdrawnInterval() {
-    Member self = membership.getSelf();
-    return membership.getStanding(self.index(), self.getFirstIncarnation()) == Standing.REVOKED
-        ? AdvertInterval.OFF
-        : AdvertInterval.MILLIS_1000;
+    return membership.isFinallyRevoked() ? AdvertInterval.OFF : AdvertInterval.MILLIS_1000;
   }
 
   private void updatePlan() {

@@ -55,7 +55,7 @@ public final class DelegationIssuer {
               .map(RosterEntry::getId)
               .collect(Collectors.toList());
       if (isInForce || !ids.isEmpty()) {
-        signCut(delegation, ids);
+        signCut(delegation, ids, isInForce);
       }
       keptCount += ids.size();
     }
@@ -106,14 +106,18 @@ public final class DelegationIssuer {
     return !roster.getDelegations().isRevoked(delegation.id());
   }
 
-  private void signCut(Delegation delegation, List<Long> ids) {
+  private void signCut(Delegation delegation, List<Long> ids, boolean isFirst) {
     List<Long> partIds = new ArrayList<>();
     for (int start = 0; ; start += DelegationCut.MAX_KEPT_COUNT) {
       int end = Math.min(ids.size(), start + DelegationCut.MAX_KEPT_COUNT);
       boolean isLast = end == ids.size();
       DelegationCut part =
           new DelegationCut(
-              delegation.id(), ids.subList(start, end), isLast, isLast ? partIds : List.of());
+              delegation.id(),
+              ids.subList(start, end),
+              isLast,
+              isLast ? partIds : List.of(),
+              isFirst);
       RosterEntry entry = signer.signProgramEntry(RosterEntry.DELEGATION_CUT_TAG, part.encode());
       if (isLast) {
         return;

@@ -94,7 +94,7 @@ public final class Delegations {
     return revocation == null ? List.of() : revocation.entries();
   }
 
-  /** Returns whether the signer of {@code member} is revoked, and no cut keeps that entry. */
+  /** Returns whether the signer of {@code member} is revoked, and that entry is not kept. */
   boolean isCut(Member member, long entryId) {
     Revocation revocation = revocations.get(member.delegationId());
     return revocation != null && Arrays.binarySearch(revocation.keptIds(), entryId) < 0;
@@ -170,14 +170,31 @@ public final class Delegations {
   }
 
   private void addRevocation(long delegationId, List<RosterEntry> parts) {
-    Set<Long> partIds = parts.stream().map(RosterEntry::getId).collect(Collectors.toSet());
-    List<DelegationCut> cuts = parts.stream().map(Delegations::getCut).collect(Collectors.toList());
-    if (cuts.stream().anyMatch(cut -> cut.revokes() && partIds.containsAll(cut.earlierPartIds()))) {
-      long[] keptIds =
-          cuts.stream().flatMap(cut -> cut.keptIds().stream()).mapToLong(id -> id).toArray();
-      Arrays.sort(keptIds);
-      revocations.put(delegationId, new Revocation(parts, keptIds));
+    Map<Long, DelegationCut> cutsById = new HashMap<>();
+    parts.forEach(part -> cutsById.put(part.getId(), getCut(part)));
+    List<DelegationCut> complete = new ArrayList<>(cutsById.values());
+    complete.removeIf(
+        cut -> !cut.revokes() || !cutsById.keySet().containsAll(cut.earlierPartIds()));
+    if (complete.isEmpty()) {
+      return;
     }
+    List<Set<Long>> firstKeptIds = new ArrayList<>();
+    for (DelegationCut cut : complete) {
+      if (cut.isFirst()) {
+        Set<Long> ids = new HashSet<>(cut.keptIds());
+        cut.earlierPartIds()
+            .forEach(id -> ids.addAll(Objects.requireNonNull(cutsById.get(id)).keptIds()));
+        firstKeptIds.add(ids);
+      }
+    }
+    Set<Long> keptIds = new HashSet<>(firstKeptIds.isEmpty() ? Set.of() : firstKeptIds.get(0));
+    firstKeptIds.forEach(keptIds::retainAll);
+    cutsById.values().stream()
+        .filter(cut -> !cut.isFirst())
+        .forEach(cut -> keptIds.addAll(cut.keptIds()));
+    revocations.put(
+        delegationId,
+        new Revocation(parts, keptIds.stream().mapToLong(id -> id).sorted().toArray()));
   }
 
   private static DelegationCut getCut(RosterEntry entry) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -50,6 +51,37 @@ public record IdClaims(Roster roster) {
         Comparator.comparing((Member claim) -> !claim.revoked())
             .thenComparing(claim -> !roster.getHistory(claim.index()).isSuspended())
             .thenComparing(this::compareEnrolment));
+  }
+
+  /**
+   * As {@link #findMember}, but if the id is in force for several workers, returns the only one
+   * that {@code filter} accepts, or throws an {@link IllegalArgumentException}.
+   */
+  @Nullable Member selectClaim(String deviceId, Predicate<Member> filter) {
+    if (!isAmbiguous(deviceId)) {
+      return findMember(deviceId);
+    }
+    List<Member> claims = listClaims(deviceId);
+    claims.removeIf(claim -> claim.revoked() || !filter.test(claim));
+    if (claims.stream().map(claim -> describeOwner(claim.enrolment())).distinct().count() != 1) {
+      throw new IllegalArgumentException(
+          "device_id '"
+              + deviceId
+              + "' is enrolled for two workers or facilities; first choose one with --number in 'vikela program keep', 'revoke' or 'retire'");
+    }
+    return Collections.max(claims, this::compareEnrolment);
+  }
+
+  /** Returns the other enrolments in force of the id of {@code member}, except another worker's. */
+  List<Member> listDuplicates(Member member) {
+    boolean isAmbiguous = isAmbiguous(member.enrolment().deviceId());
+    List<Member> claims = listClaims(member.enrolment().deviceId());
+    claims.removeIf(
+        claim ->
+            claim.revoked()
+                || claim.index() == member.index()
+                || (isAmbiguous && !hasSameOwner(claim, member)));
+    return claims;
   }
 
   /** Returns an enrolled id with the {@link Names#getComparisonKey} of {@code deviceId}. */

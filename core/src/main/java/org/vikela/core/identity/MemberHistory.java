@@ -170,13 +170,39 @@ final class MemberHistory {
    * handsets that two laptops enrolled with one generation, that is the one at the higher version.
    */
   @Nullable RosterEntry findHandsetEntry(long generation, Predicate<Member> filter) {
-    List<RosterEntry> entries = listGeneration(graph.listEntries(), generation);
-    entries = entries.isEmpty() ? listGeneration(cutEntries, generation) : entries;
+    List<RosterEntry> entries = listHandsetEntries(generation);
     long keyId = entries.isEmpty() ? 0 : Collections.max(entries, HANDSET_ORDER).getKeys().getId();
     return entries.stream()
         .filter(entry -> entry.getKeys().getId() == keyId && filter.test(entry.getMember()))
         .max(RosterEntry.ORDER)
         .orElse(null);
+  }
+
+  /** Returns the valid entries of the handsets with {@code generation}, or else the void ones. */
+  List<RosterEntry> listHandsetEntries(long generation) {
+    List<RosterEntry> entries = listGeneration(graph.listEntries(), generation);
+    return entries.isEmpty() ? listGeneration(cutEntries, generation) : entries;
+  }
+
+  /** Returns whether the device is withdrawn by entries that did not know one of its handsets. */
+  boolean hasUnknownWithdrawnHandset() {
+    Predicate<RosterEntry> isWithdrawal = entry -> entry.getMember().isDeviceRevocation();
+    if (!member.isDeviceRevocation() || isSuspended()) {
+      return false;
+    }
+    List<RosterEntry> known = new ArrayList<>(graph.listEntries());
+    List<RosterEntry> unknown = graph.listEntriesUnknownTo(isWithdrawal);
+    unknown.removeIf(isWithdrawal);
+    known.removeAll(unknown);
+    Set<Long> knownKeyIds =
+        known.stream().map(entry -> entry.getKeys().getId()).collect(Collectors.toSet());
+    return !known.isEmpty()
+        && unknown.stream().anyMatch(entry -> !knownKeyIds.contains(entry.getKeys().getId()));
+  }
+
+  /** Returns whether a withdrawal settles a conflict even if the device is withdrawn already. */
+  boolean needsWithdrawal() {
+    return !otherClaims.isEmpty() || hasUnknownWithdrawnHandset();
   }
 
   /** Returns the entries of every handset and id, void ones included. */

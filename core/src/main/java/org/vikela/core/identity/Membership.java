@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.RequestRejectedException;
@@ -68,9 +69,28 @@ public final class Membership {
     return member.villageIndex() == getSelf().villageIndex();
   }
 
-  /** Returns whether this handset knows that it was revoked or replaced, which is final. */
+  /** Returns whether this handset knows that it was revoked or replaced. */
   public boolean isWithdrawn() {
     return own.isWithdrawn();
+  }
+
+  /** Returns whether the programme's key has revoked this handset, which no cut can undo. */
+  public boolean isFinallyRevoked() {
+    Member self = getSelf();
+    return revokedHandsets.containsHandset(self.index(), self.getFirstIncarnation())
+        || roster.listEntries(self.index()).stream()
+            .anyMatch(
+                entry ->
+                    !entry.getMember().isDelegated()
+                        && entry.listRevokedGenerations().contains(self.generation()));
+  }
+
+  /** Returns whether a handset works, and a revoked laptop has signed an entry at its index. */
+  public boolean isReinstated(int index, long generation) {
+    return roster.getStanding(index, generation) == Standing.ENROLLED
+        && !roster.getHistory(index).hasConcurrentHandset()
+        && roster.getHistory(index).listAllEntries().stream()
+            .anyMatch(entry -> roster.getDelegations().isRevoked(entry.getMember().delegationId()));
   }
 
   /** Returns the entry that proves that {@code handset} was revoked or replaced, if it was. */
@@ -180,6 +200,18 @@ public final class Membership {
             || handset.generation() != Member.getGenerationOf(incarnation)
         ? null
         : handset;
+  }
+
+  /**
+   * Returns whether {@code verifier} accepts the keys of {@code handset}, or of one that another
+   * laptop has enrolled with the same generation.
+   */
+  public boolean verifyHandset(Member handset, Predicate<PublicKeys> verifier) {
+    PublicKeys keys = getKeys(handset);
+    return verifier.test(keys)
+        || roster.getHistory(handset.index()).listHandsetEntries(handset.generation()).stream()
+            .map(RosterEntry::getKeys)
+            .anyMatch(other -> other.getId() != keys.getId() && verifier.test(other));
   }
 
   /** As {@link #findHandset}, but among the entries that grant the right to publish. */

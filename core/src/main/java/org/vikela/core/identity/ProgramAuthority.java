@@ -256,6 +256,7 @@ public final class ProgramAuthority {
    * new index instead, in no facility.
    */
   public Member replace(Enrolment given, PublicKeys keys) {
+    new IdClaims(roster).selectClaim(given.deviceId(), claim -> true);
     String nameKey = Names.getComparisonKey(given.name());
     Member previous =
         listEnrolments(given.deviceId()).stream()
@@ -284,18 +285,21 @@ public final class ProgramAuthority {
 
   /**
    * Closes a facility. For a device, revokes its current handset and each replaced one that is not
-   * retired, and rotates the keys of its facilities. This applies to every enrolment of the id.
+   * retired, and rotates the keys of its facilities. This applies to every enrolment of that
+   * worker.
    */
   public Member revoke(String deviceId) {
-    listOtherEnrolments(getMember(deviceId)).forEach(this::revokeEnrolment);
-    return revokeEnrolment(getMember(deviceId));
+    Member member = getMember(deviceId);
+    new IdClaims(roster).listDuplicates(member).forEach(this::revokeEnrolment);
+    return revokeEnrolment(member);
   }
 
-  private Member revokeEnrolment(Member member) {
+  /** As {@link #revoke}, for one of the {@link #listEnrolments}. */
+  public Member revokeEnrolment(Member member) {
     if (!member.isFacility()) {
       SortedSet<Integer> generations = listReplacedGenerations(member, Standing.REPLACED);
       if (roster.getStanding(member.index(), member.generation()) != Standing.REVOKED
-          || !roster.getHistory(member.index()).listOtherClaims().isEmpty()) {
+          || roster.getHistory(member.index()).needsWithdrawal()) {
         generations.add(member.generation());
       }
       return members.signHandsets(member, new HandsetStatement(generations, new TreeSet<>()));
@@ -317,16 +321,18 @@ public final class ProgramAuthority {
 
   /** As {@link #revoke}, but for a current handset that was returned. A revocation stays. */
   public Member retire(String deviceId) {
-    listOtherEnrolments(getDevice(deviceId)).forEach(this::retireEnrolment);
-    return retireEnrolment(getDevice(deviceId));
+    Member device = getDevice(deviceId);
+    new IdClaims(roster).listDuplicates(device).forEach(this::retireEnrolment);
+    return retireEnrolment(device);
   }
 
-  private Member retireEnrolment(Member member) {
+  /** As {@link #retire}, for one of the {@link #listEnrolments}. */
+  public Member retireEnrolment(Member member) {
     if (member.isFacility()) {
       return revokeEnrolment(member);
     }
     SortedSet<Integer> generations = new TreeSet<>();
-    if (!member.revoked() || !roster.getHistory(member.index()).listOtherClaims().isEmpty()) {
+    if (!member.revoked() || roster.getHistory(member.index()).needsWithdrawal()) {
       generations.add(member.generation());
     }
     return members.signHandsets(member, new HandsetStatement(new TreeSet<>(), generations));
@@ -347,14 +353,10 @@ public final class ProgramAuthority {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private List<Member> listOtherEnrolments(Member member) {
-    List<Member> others = listEnrolments(member.enrolment().deviceId());
-    others.removeIf(other -> other.index() == member.index());
-    return others;
-  }
-
   private void retireOtherEnrolments(Member kept) {
-    for (Member other : listOtherEnrolments(kept)) {
+    List<Member> others = listEnrolments(kept.enrolment().deviceId());
+    others.removeIf(other -> other.index() == kept.index());
+    for (Member other : others) {
       boolean isSameWorker = IdClaims.hasSameOwner(other, kept);
       for (Member facility : roster.listFacilities(other.index())) {
         if (isSameWorker && kept.isActiveDevice() && mayChange(facility)) {
@@ -386,9 +388,12 @@ public final class ProgramAuthority {
     return signer.encodeFile();
   }
 
-  /** As {@link #findMember}, but throws an {@link IllegalArgumentException} for an unknown id. */
+  /**
+   * As {@link #findMember}, but throws an {@link IllegalArgumentException} for an unknown id, and
+   * for one of several workers that this laptop may change.
+   */
   public Member getMember(String deviceId) {
-    Member member = roster.findMember(deviceId);
+    Member member = new IdClaims(roster).selectClaim(deviceId, this::mayChange);
     if (member == null) {
       String similarId = new IdClaims(roster).findSpelling(deviceId);
       throw new IllegalArgumentException(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Something that laptops which worked apart have left for a coordinator to resolve. */
@@ -29,8 +30,14 @@ public record RosterConflict(Kind kind, String deviceId) {
     CONCURRENT_WITHDRAWAL,
     /** Two laptops each gave the id a new handset, and only one of those works. */
     CONCURRENT_REPLACEMENT,
+    /** One laptop gave the id a new handset, which another's withdrawal of its own has stopped. */
+    WITHDRAWN_REPLACEMENT,
     /** A laptop withdrew the id's handset, and was then revoked with a cut that omits that. */
     VOID_WITHDRAWAL,
+    /**
+     * A laptop removed a member of the facility, and was then revoked with a cut that omits that.
+     */
+    VOID_REMOVAL,
     /** The holders of the facility's key differ from its members. */
     FACILITY_KEY,
     /** The facility has no working member, as when two laptops each remove one of two. */
@@ -50,7 +57,7 @@ public record RosterConflict(Kind kind, String deviceId) {
           stoppedIds.add(id);
         }
       }
-      Kind kind = history.getMember().revoked() ? null : findHandsetConflict(roster, history);
+      Kind kind = findHandsetConflict(roster, history);
       if (kind != null) {
         conflicts.add(new RosterConflict(kind, history.getMember().enrolment().deviceId()));
       }
@@ -133,6 +140,11 @@ public record RosterConflict(Kind kind, String deviceId) {
 
   private static @Nullable Kind findHandsetConflict(Roster roster, MemberHistory history) {
     Member member = history.getMember();
+    if (member.revoked()) {
+      return history.hasUnknownWithdrawnHandset() ? Kind.WITHDRAWN_REPLACEMENT : null;
+    } else if (member.isFacility() && hasVoidRemoval(roster, history)) {
+      return Kind.VOID_REMOVAL;
+    }
     List<RosterEntry> unseen = member.isFacility() ? List.of() : history.listUnseenEntries();
     if (unseen.stream().anyMatch(entry -> entry.getMember().revoked())) {
       return Kind.CONCURRENT_WITHDRAWAL;
@@ -152,6 +164,25 @@ public record RosterConflict(Kind kind, String deviceId) {
                         && !isConfirmedAfter(roster, history, cut))
         ? Kind.VOID_WITHDRAWAL
         : null;
+  }
+
+  private static boolean hasVoidRemoval(Roster roster, MemberHistory history) {
+    List<RosterEntry> entries = history.listAllEntries();
+    entries.removeIf(entry -> !entry.getMember().isFacility());
+    EntryGraph graph = new EntryGraph(entries);
+    for (int index : Objects.requireNonNull(history.getMember().facility()).listAssignedIndexes()) {
+      Predicate<RosterEntry> isListed =
+          entry -> MemberHistory.getFacility(entry).listAssignedIndexes().contains(index);
+      if (graph.listLatestChanges(isListed, history.listCutEntries()::contains).stream()
+          .anyMatch(
+              cut ->
+                  !isListed.test(cut)
+                      && !cut.getMember().revoked()
+                      && !isConfirmedAfter(roster, history, cut.getMember()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Only a confirmation that follows the laptop's revocation shows that its signer has decided. */

@@ -273,7 +273,8 @@ class DelegationTest {
     network.runSessions(carrier, nurse, carrier);
 
     assertThat(TestApp.readTexts(nurse)).hasSize(3);
-    assertThat(getRoster(nurse).listConflicts()).isEmpty();
+    assertThat(getRoster(nurse).listConflicts())
+        .containsExactly(new RosterConflict(RosterConflict.Kind.VOID_REMOVAL, "ward"));
   }
 
   @Test

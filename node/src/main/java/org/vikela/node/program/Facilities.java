@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
 import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Names;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
 
@@ -78,6 +79,35 @@ public final class Facilities {
         || (device != null
             && listAssignedIndexes(previous.findMember(facilityId)).contains(device.index())
             && !listAssignedIndexes(facility).contains(device.index()));
+  }
+
+  /** Throws if {@code invitation} was to create a facility whose id another laptop has taken. */
+  static void requireIntendedFacilities(
+      Invitation invitation, InvitationRecord record, Roster roster) {
+    Enrolment invited = invitation.enrolment();
+    for (Enrolment planned : invitation.facilities()) {
+      Member existing = roster.findMember(planned.deviceId());
+      if (existing != null
+          && record.isFacilityNew(planned.deviceId())
+          && !isAtLocation(existing.enrolment(), planned.village(), invited.district())) {
+        throw new IllegalArgumentException(
+            "the code of '%s' is for a new facility '%s' in %s, and another laptop has given that id to '%s' in %s. Run 'vikela program uninvite', and invite the worker with the id of the right facility."
+                .formatted(
+                    invited.deviceId(),
+                    planned.deviceId(),
+                    planned.village(),
+                    existing.enrolment().name(),
+                    existing.enrolment().village()));
+      }
+    }
+  }
+
+  /** An empty {@code district} matches any. */
+  private static boolean isAtLocation(Enrolment facility, String village, String district) {
+    return Names.getComparisonKey(facility.village()).equals(Names.getComparisonKey(village))
+        && (district.isEmpty()
+            || Names.getComparisonKey(facility.district())
+                .equals(Names.getComparisonKey(district)));
   }
 
   /**

@@ -8,12 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Names;
 import org.vikela.core.identity.PrivateKeys;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.PublicKeys;
+import org.vikela.core.identity.Roster;
 import org.vikela.runtime.enrol.EnrolmentCode;
 import org.vikela.runtime.store.KeyFile;
 
@@ -67,12 +67,6 @@ final class InvitationEditor {
     return invitationsById.remove(resolveId(deviceId));
   }
 
-  /** Applies {@code edit} to every invitation, and saves them if any has changed. */
-  void updateInvitations(UnaryOperator<Invitation> edit) throws IOException {
-    invitationsById.replaceAll((id, invitation) -> edit.apply(invitation));
-    saveInvitations();
-  }
-
   /** Returns the symbols of a code whose selector no invitation has. */
   String generateSymbols() {
     if (usedSelectors.size() >= EnrolmentCode.MAX_CODE_COUNT) {
@@ -105,8 +99,18 @@ final class InvitationEditor {
   }
 
   /** Also brings an outdated copy up to date, so it ends every command that is no preview. */
-  void saveInvitations() throws IOException {
-    store.saveSet(store.getSet().applyEdits(storedInvitations, invitationsById.values()));
+  void saveInvitations(Roster roster) throws IOException {
+    InvitationSet stored = store.getSet();
+    store.saveSet(
+        stored
+            .applyEdits(storedInvitations, invitationsById.values())
+            .updateRecords(
+                record -> {
+                  InvitationRecord former = stored.records().get(record.invitation().symbols());
+                  return record.equals(former)
+                      ? record
+                      : record.setFacilitiesNew(id -> roster.findMember(id) == null, true);
+                }));
   }
 
   /**

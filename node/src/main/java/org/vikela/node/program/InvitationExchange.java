@@ -13,7 +13,8 @@ import org.vikela.runtime.http.Json;
 
 /**
  * Merges a laptop's invitations with the encrypted copy that a device keeps for the laptop's key.
- * That copy has only confirmed codes, so it confirms them on the laptops that get it.
+ * That copy has only confirmed codes, so it confirms them on the laptops that get it, unless the
+ * device was restored since: it may then lack a cancellation.
  */
 record InvitationExchange(Path programDirectory, DeviceClient client, Consumer<String> eventLog) {
   private static final int MAX_ATTEMPT_COUNT = 3;
@@ -42,7 +43,8 @@ record InvitationExchange(Path programDirectory, DeviceClient client, Consumer<S
 
   private void mergeCopies(String path) throws IOException {
     JsonNode stored = client.getJson(path);
-    byte[] merged = mergeCopy(stored.path("data").binaryValue());
+    byte[] merged =
+        mergeCopy(stored.path("data").binaryValue(), stored.path("current").asBoolean());
     if (merged != null && merged.length > LaptopBackups.MAX_BYTES) {
       eventLog.accept(
           "Warning: the invitations take %d bytes, and a device keeps at most %d; use 'vikela program merge'."
@@ -55,17 +57,19 @@ record InvitationExchange(Path programDirectory, DeviceClient client, Consumer<S
   }
 
   /** Returns the device's next copy, or null if {@code ciphertext} lacks nothing. */
-  private byte @Nullable [] mergeCopy(byte[] ciphertext) throws IOException {
+  private byte @Nullable [] mergeCopy(byte[] ciphertext, boolean isCurrent) throws IOException {
     try (ProgramDirectory program = ProgramDirectory.open(programDirectory)) {
       InvitationStore store = new InvitationStore(program.getPath());
       InvitationSet previous = store.getSet();
       InvitationSet stored = InvitationSet.decrypt(ciphertext, store.getCipher());
-      store.mergeSet(stored == null ? InvitationSet.EMPTY : stored, true);
+      store.mergeSet(stored == null ? InvitationSet.EMPTY : stored, isCurrent);
       if (!store.getSet().equals(previous)) {
         eventLog.accept(Invitations.MERGE_NOTICE);
       }
       InvitationSet confirmed = store.getConfirmedSet();
-      return confirmed.equals(stored) ? null : confirmed.encrypt(store.getCipher());
+      return confirmed.equals(stored) && (isCurrent || ciphertext.length == 0)
+          ? null
+          : confirmed.encrypt(store.getCipher());
     }
   }
 }

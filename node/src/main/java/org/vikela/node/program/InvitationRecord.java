@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -21,6 +22,9 @@ import org.vikela.core.wire.ByteWriter;
  */
 record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> changeCounts) {
   private static final String FACILITY_PREFIX = "facility:";
+
+  /** A field that has only a count, which is odd while the facility is yet to be created. */
+  private static final String NEW_FACILITY_PREFIX = "new_facility:";
 
   /** The value of a flag that is set. Any other is the empty string. */
   private static final String SET = "1";
@@ -78,8 +82,26 @@ record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> ch
     return invitation.enrolment().deviceId();
   }
 
+  /** Returns whether this laptop's key lacked the facility at the issue, and has not created it. */
+  boolean isFacilityNew(String facilityId) {
+    return changeCounts.getOrDefault(NEW_FACILITY_PREFIX + facilityId, 0) % 2 == 1;
+  }
+
+  /** Sets {@link #isFacilityNew} for those of its facilities that {@code idFilter} accepts. */
+  InvitationRecord setFacilitiesNew(Predicate<String> idFilter, boolean isNew) {
+    Map<String, Integer> counts = new HashMap<>(changeCounts);
+    invitation.facilities().stream()
+        .map(Enrolment::deviceId)
+        .filter(id -> idFilter.test(id) && isFacilityNew(id) != isNew)
+        .forEach(id -> counts.merge(NEW_FACILITY_PREFIX + id, 1, Integer::sum));
+    return new InvitationRecord(invitation, rank, Map.copyOf(counts));
+  }
+
   /** Applies the fields in which {@code edited} differs from {@code previous}. */
   InvitationRecord applyEdit(Invitation previous, Invitation edited) {
+    if (previous.equals(edited)) {
+      return this;
+    }
     Map<String, String> previousFields = encodeFields(previous);
     Map<String, String> editedFields = encodeFields(edited);
     Map<String, String> fields = encodeFields(invitation);

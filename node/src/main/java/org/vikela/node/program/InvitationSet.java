@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -108,6 +109,13 @@ record InvitationSet(Map<String, InvitationRecord> records, Set<String> cancelle
     return new InvitationSet(merged, cancelled);
   }
 
+  /** Applies {@code edit} to every record, even one that another code of its id overrides. */
+  InvitationSet updateRecords(UnaryOperator<InvitationRecord> edit) {
+    Map<String, InvitationRecord> updated = new HashMap<>(records);
+    updated.replaceAll((code, record) -> edit.apply(record));
+    return new InvitationSet(updated, cancelledCodes);
+  }
+
   /** Omits the records of {@code codes}, without cancelling them. */
   InvitationSet omitRecords(Set<String> codes) {
     if (codes.isEmpty()) {
@@ -152,7 +160,7 @@ record InvitationSet(Map<String, InvitationRecord> records, Set<String> cancelle
       Invitation former = removedByCode.remove(invitation.symbols());
       if (former == null) {
         added.add(invitation);
-      } else if (!former.equals(invitation)) {
+      } else {
         updated.computeIfPresent(
             invitation.symbols(), (code, record) -> record.applyEdit(former, invitation));
       }

@@ -130,7 +130,7 @@ public record Invitations(Path directory, Clock clock) {
     }
     issued.forEach(editor::putInvitation);
     editor.validateInvitations(authority);
-    editor.saveInvitations();
+    editor.saveInvitations(program.readRoster());
     return issued;
   }
 
@@ -150,7 +150,7 @@ public record Invitations(Path directory, Clock clock) {
                   + "' has used its invitation; exclude it with 'vikela program revoke'");
         }
       }
-      editor.saveInvitations();
+      editor.saveInvitations(program.readRoster());
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -220,24 +221,14 @@ public final class ProgramDirectory implements Closeable {
 
   /**
    * Applies {@code change}, saves the roster unless it throws, and returns its result. Invitations
-   * first lose the memberships that it ends, so that no code can undo it after a crash.
+   * follow it first, so that no code can undo it after a crash.
    */
   public <T> T changeRoster(Function<ProgramAuthority, T> change) throws IOException {
     ProgramAuthority authority = loadAuthority();
     T result = change.apply(authority);
-    saveChanges(authority);
-    return result;
-  }
-
-  private void saveChanges(ProgramAuthority authority) throws IOException {
-    Roster previous = readRoster();
-    updateInvitations(
-        invitation ->
-            invitation.retainFacilities(
-                id ->
-                    !Facilities.endsMembership(
-                        previous, authority, id, invitation.enrolment().deviceId())));
+    updateInvitations(new InvitationUpdater(readRoster(), authority)::updateInvitation);
     saveRoster(authority, authority.encodeRoster());
+    return result;
   }
 
   /**
@@ -253,7 +244,8 @@ public final class ProgramDirectory implements Closeable {
     if (authority.getMerger().getEntryCount() == previousCount) {
       return false;
     }
-    saveChanges(authority);
+    updateInvitations(new InvitationUpdater(readRoster(), authority)::updateInvitation);
+    writeRoster(authority, authority.encodeRoster());
     if (mergedCount > 0) {
       eventLog.accept(
           "Changes from other laptops that %s now has: %d. Back it up."
@@ -319,7 +311,12 @@ public final class ProgramDirectory implements Closeable {
   }
 
   void updateInvitations(UnaryOperator<Invitation> edit) throws IOException {
-    new InvitationEditor(new Invitations(directory, Clock.systemUTC())).updateInvitations(edit);
+    updateRecords(record -> record.applyEdit(record.invitation(), edit.apply(record.invitation())));
+  }
+
+  private void updateRecords(UnaryOperator<InvitationRecord> edit) throws IOException {
+    InvitationStore store = new InvitationStore(directory);
+    store.saveSet(store.getSet().updateRecords(edit));
   }
 
   private List<Handset> issueHandsets(
@@ -400,6 +397,17 @@ public final class ProgramDirectory implements Closeable {
 
   /** {@code encoded} is the roster of {@code authority}, which must sign nothing afterwards. */
   void saveRoster(ProgramAuthority authority, byte[] encoded) throws IOException {
+    Roster previous = readRoster();
+    writeRoster(authority, encoded);
+    if (readRoster().listFacilities().size() > previous.listFacilities().size()) {
+      Predicate<String> isCreated =
+          id -> previous.findMember(id) == null && authority.findMember(id) != null;
+      updateRecords(record -> record.setFacilitiesNew(isCreated, false));
+    }
+  }
+
+  /** As {@link #saveRoster}, but no invitation accepts a facility that the roster gains. */
+  private void writeRoster(ProgramAuthority authority, byte[] encoded) throws IOException {
     int previousCount = readRoster().getLog().getEntryCount();
     roster = null;
     new ProgramRosterFile(directory).saveRoster(encoded);

@@ -162,7 +162,7 @@ public final class RegisterSync {
    * between the two, a new plan has the rest.
    */
   public List<ProgramDirectory.Handset> applyChanges() throws IOException {
-    invitations.saveInvitations();
+    invitations.saveInvitations(program.readRoster());
     ProgramAuthority authority = program.loadAuthority();
     rosterSteps.forEach(step -> step.accept(authority));
     if (!directoryIds.isEmpty()) {

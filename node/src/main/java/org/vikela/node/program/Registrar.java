@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ final class Registrar implements EnrolmentProtocol.Program {
   private int lastIndex = -1;
 
   private Map<String, Invitation> invitationsBySelector = Map.of();
+  private Map<String, InvitationRecord> recordsByCode = Map.of();
   private Set<String> unconfirmedCodes = Set.of();
   private List<FileVersion> loadedVersions = List.of();
 
@@ -98,6 +100,7 @@ final class Registrar implements EnrolmentProtocol.Program {
     switch (invitations.getState(invitation, roster)) {
       case OPEN -> {
         requireConfirmed(invitation);
+        Facilities.requireIntendedFacilities(invitation, getRecord(invitation), roster);
         authority.continueIndexesAfter(lastIndex);
         invitation.signEntries(authority, keys);
         if (invitation.generation() == 0) {
@@ -117,7 +120,8 @@ final class Registrar implements EnrolmentProtocol.Program {
     // A repetition saves too: the first attempt may have crashed before its directory sync.
     byte[] encoded = authority.encodeRoster();
     program.saveRoster(authority, encoded);
-    program.updateInvitations(other -> other.equals(invitation) ? other.markUsed() : other);
+    program.updateInvitations(
+        other -> other.symbols().equals(invitation.symbols()) ? other.markUsed() : other);
     return encoded;
   }
 
@@ -128,6 +132,10 @@ final class Registrar implements EnrolmentProtocol.Program {
       throw new RefusedException(Refusal.UNKNOWN);
     }
     return invitation;
+  }
+
+  private synchronized InvitationRecord getRecord(Invitation invitation) {
+    return Objects.requireNonNull(recordsByCode.get(invitation.symbols()));
   }
 
   private synchronized void requireConfirmed(Invitation invitation) {
@@ -142,6 +150,7 @@ final class Registrar implements EnrolmentProtocol.Program {
     List<FileVersion> versions = InvitationStore.readVersions(invitations.directory());
     if (!versions.equals(loadedVersions)) {
       InvitationStore store = new InvitationStore(invitations.directory());
+      recordsByCode = store.getSet().records();
       unconfirmedCodes = store.getUnconfirmedCodes();
       // Of codes with one selector, all but the first unused one are used or expired.
       invitationsBySelector =

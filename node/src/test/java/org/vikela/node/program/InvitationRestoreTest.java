@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import org.vikela.runtime.enrol.Refusal;
 import org.vikela.runtime.enrol.RefusedException;
 import org.vikela.runtime.lan.SocketRouter;
 import org.vikela.runtime.store.DataDirectory;
+import org.vikela.runtime.store.DurableFiles;
 import org.vikela.runtime.store.FileKeyStorage;
 
 /** After its backup, a laptop cancels one code, corrects another and issues a third. */
@@ -110,6 +112,33 @@ class InvitationRestoreTest {
 
     assertRefused(cancelledCode, Refusal.UNKNOWN);
     enrollDevice("joy", correctedCode);
+  }
+
+  @Test
+  void deviceThatWasRestoredConfirmsNoCode() throws IOException {
+    restoreOnAnotherMachine();
+    laptop.invitations.confirmCodes();
+    pushRoster(program.startNode("clinic")).stopNode();
+    Path store = program.getDataDirectory("clinic").path();
+    Path storeBackup = otherDirectory.resolve("clinic");
+    copyFiles(store, storeBackup);
+    laptop.invitations.cancelInvitations(List.of("grace"));
+    pushRoster(program.startNode("clinic")).stopNode();
+    DurableFiles.deleteRecursively(store);
+    copyFiles(storeBackup, store);
+    restoreOnAnotherMachine();
+
+    pushRoster(pushRoster(program.startNode("clinic")));
+
+    assertRefused(cancelledCode, Refusal.SERVER_FAILED);
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
   }
 
   private void restoreOnAnotherMachine() throws IOException {

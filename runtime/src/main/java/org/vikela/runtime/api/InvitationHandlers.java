@@ -20,11 +20,15 @@ final class InvitationHandlers {
 
   static Response getInvitations(Request request) {
     long keyId = parseKeyId(request);
+    // First, since a write between the queries makes the backup current.
+    boolean isCurrent =
+        request.getDevice().query(services -> services.laptopBackups().isCurrent(keyId));
     byte[] backup =
         request.getDevice().query(services -> services.laptopBackups().readBackup(keyId));
     return Response.streamJsonObject(
         json -> {
           json.writeStringField("digest", LaptopBackups.computeDigest(backup));
+          json.writeBooleanField("current", isCurrent);
           json.writeBinaryField("data", backup);
         });
   }

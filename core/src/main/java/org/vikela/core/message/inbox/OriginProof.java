@@ -115,11 +115,14 @@ public final class OriginProof {
             && fields.hasField(HEADER_TAG)
             && Arrays.equals(original.body(), content.body())
             && original.contentType().equals(content.contentType())
-            && NoteSignature.isSignedBy(
-                membership.getKeys(handset),
-                NoteHeader.read(fields.getSection(HEADER_TAG)),
-                fields.getBytes(RECEIPT_TAG),
-                encoded);
+            && membership.verifyHandset(
+                handset,
+                keys ->
+                    NoteSignature.isSignedBy(
+                        keys,
+                        NoteHeader.read(fields.getSection(HEADER_TAG)),
+                        fields.getBytes(RECEIPT_TAG),
+                        encoded));
     return new NoteOrigin(
         SenderNames.describeSender(membership, sender, envelope.senderStamp()),
         membership.getStanding(sender, incarnation),

@@ -175,7 +175,8 @@ public final class SharedEntries implements SharedItems {
     CopiedNote copy = CopiedNote.decode(item);
     StreamId stream = copy.header().stream();
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (sender != null && copy.isAuthentic(facility, membership.getKeys(sender))) {
+    if (sender != null
+        && membership.verifyHandset(sender, keys -> copy.isAuthentic(facility, keys))) {
       inbox.acceptCopy(copy);
       recordReplication(copy.record(), true);
     }

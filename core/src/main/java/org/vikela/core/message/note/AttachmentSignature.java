@@ -34,7 +34,8 @@ public record AttachmentSignature(long senderIncarnation, byte[] signature) {
   public boolean isValidFor(Membership membership, int sender, Fragment fragment) {
     Member handset = membership.findHandset(sender, senderIncarnation);
     return handset != null
-        && membership.getKeys(handset).verify(PURPOSE, encodeClaim(fragment), signature);
+        && membership.verifyHandset(
+            handset, keys -> keys.verify(PURPOSE, encodeClaim(fragment), signature));
   }
 
   /** Leaves out the descriptor's tagged encoding, which a later version may extend. */

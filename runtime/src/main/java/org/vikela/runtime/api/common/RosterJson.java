@@ -76,6 +76,10 @@ public final class RosterJson {
           "Facility ID has no working member, so its notes expire. Add one with 'vikela program facility add', or revoke it.";
       case VOID_WITHDRAWAL ->
           "A revoked laptop withdrew the handset of ID, which is void. Revoke or replace it, or confirm it with 'vikela program keep'.";
+      case VOID_REMOVAL ->
+          "A revoked laptop removed a member of facility ID, which is void, so that member READS its notes. Repeat 'vikela program facility remove', or confirm the members with 'vikela program keep'.";
+      case WITHDRAWN_REPLACEMENT ->
+          "One laptop gave ID a new handset, which has stopped because another revoked or retired a different one. Enrol it again with --replace, or repeat that withdrawal.";
       case FACILITY_KEY ->
           "Facility ID needs a new key: a member may lack the present one, or a former member have it. Run 'vikela program push' at headquarters.";
     };

@@ -1,0 +1,137 @@
+package org.vikela.core.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.vikela.core.kernel.DeviceSettings;
+import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.testing.TestApp;
+import org.vikela.core.testing.TestAttachments;
+import org.vikela.core.testing.TestAuthority;
+import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestNetwork;
+
+/** What devices and headquarters do after two laptops have withdrawn or replaced one thing. */
+class LaptopConflictTest {
+  private final TestNetwork network = new TestNetwork(3);
+  private final TestAuthority laptop = new TestAuthority(network);
+  private final ProgramAuthority headquarters = laptop.getAuthority();
+  private final TestDevice nurse = network.getDevice(0);
+  private final TestDevice colleague = network.getDevice(1);
+  private final TestDevice worker = network.getDevice(2);
+
+  LaptopConflictTest() {
+    Enrolment enrolled = worker.getIdentity().getMember().enrolment();
+    headquarters.editMember(
+        new Enrolment(enrolled.deviceId(), enrolled.name(), enrolled.village(), false));
+    laptop.createFacility("ward", nurse, colleague);
+  }
+
+  @Test
+  void colleagueCopiesTheReferralOfAHandsetThatLosesAConcurrentReplacement() {
+    TestAuthority copy = laptop.copyLaptop("copy");
+    copy.replaceHandset(worker);
+    long messageId = TestAttachments.sendReferral(worker, "ward");
+    network.runSessions(worker, nurse);
+    headquarters.setSettings(new ProgramSettings(1_000_000));
+    laptop.enrollReplacement(worker);
+    laptop.mergeWith(nurse);
+    laptop.pushRoster(colleague);
+
+    network.runSessions(nurse, colleague, nurse);
+
+    assertThat(TestApp.readInbox(colleague)).map(InboxEntry::messageId).containsExactly(messageId);
+  }
+
+  @Test
+  void withdrawalThatStopsAnotherLaptopsHandsetIsAConflictUntilRepeated() {
+    TestAuthority copy = laptop.copyLaptop("copy");
+    copy.enrollReplacement(worker);
+    laptop.enrollReplacement(worker);
+    headquarters.revoke(worker.getDeviceId());
+
+    mergeLaptop(copy);
+
+    assertThat(headquarters.listConflicts())
+        .map(RosterConflict::deviceId)
+        .containsExactly(worker.getDeviceId());
+    headquarters.revoke(worker.getDeviceId());
+    assertThat(headquarters.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void concurrentRevocationsOfALaptopKeepOnlyWhatBothKeep() {
+    TestAuthority team = laptop.delegateLaptop("team", "");
+    team.enrollDevice(new Enrolment("honest", "honest", "Kisian", false), DeviceSettings.DEFAULT);
+    team.enrollDevice(new Enrolment("thief", "thief", "Kisian", false), DeviceSettings.DEFAULT);
+    team.getAuthority().addFacilityMembers("ward", List.of("thief"));
+    mergeLaptop(team);
+    TestAuthority copy = laptop.copyLaptop("copy");
+    copy.getAuthority().getDelegationIssuer().revokeDelegation("team", entry -> true);
+    headquarters
+        .getDelegationIssuer()
+        .revokeDelegation(
+            "team", entry -> entry.getMember().enrolment().deviceId().equals("honest"));
+
+    mergeLaptop(copy);
+
+    assertThat(headquarters.getMember("honest").revoked()).isFalse();
+    assertThat(headquarters.getMember("thief").revoked()).isTrue();
+    assertThat(headquarters.getFacility("ward").facility().memberIndexes()).containsExactly(0, 1);
+  }
+
+  @Test
+  void voidRemovalIsAConflictUntilItIsRepeatedOrTheMembersAreKept() {
+    TestAuthority team = laptop.delegateLaptop("team", "");
+    team.getAuthority().removeFacilityMembers("ward", List.of(colleague.getDeviceId()));
+    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
+
+    mergeLaptop(team);
+
+    assertThat(headquarters.listConflicts()).map(RosterConflict::deviceId).containsExactly("ward");
+    ProgramAuthority copy = laptop.copyLaptop("copy").getAuthority();
+    copy.removeFacilityMembers("ward", List.of(colleague.getDeviceId()));
+    assertThat(copy.listConflicts()).isEmpty();
+    headquarters.keepEnrolment(headquarters.getFacility("ward"));
+    assertThat(headquarters.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void handsetsThatHeadquartersKeepsWorkOnceTheyMeetAnInformedDevice() {
+    TestAuthority team = laptop.delegateLaptop("team", "");
+    TestDevice mercy =
+        team.enrollDevice(new Enrolment("mercy", "mercy", "Kisian", false), DeviceSettings.DEFAULT);
+    team.revokeDevice(worker, nurse);
+    network.runSessions(nurse, worker);
+    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
+    laptop.mergeWith(nurse);
+    network.runSessions(nurse, mercy);
+    assertThat(List.of(worker, mercy)).allMatch(LaptopConflictTest::isWithdrawn);
+
+    headquarters
+        .getDelegationIssuer()
+        .revokeDelegation(
+            "team", entry -> entry.getMember().enrolment().deviceId().equals("mercy"));
+    laptop.pushRoster(nurse);
+    network.getRadio().startContact(nurse, worker);
+    network.getRadio().startContact(nurse, mercy);
+    network.runFor(Micros.HOUR);
+
+    assertThat(List.of(worker, mercy)).noneMatch(LaptopConflictTest::isWithdrawn);
+    TestAttachments.sendReferral(worker, "ward");
+    TestAttachments.sendReferral(mercy, "ward");
+    network.runFor(Micros.HOUR);
+    assertThat(TestApp.readInbox(nurse)).hasSize(2);
+  }
+
+  private static boolean isWithdrawn(TestDevice device) {
+    return device.read(services -> services.membership().isWithdrawn());
+  }
+
+  private void mergeLaptop(TestAuthority source) {
+    headquarters.getMerger().mergeRoster(source.getAuthority().getRoster().getLog());
+    headquarters.getMerger().repairRoster();
+  }
+}

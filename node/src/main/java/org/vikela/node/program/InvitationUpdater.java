@@ -1,0 +1,83 @@
+package org.vikela.node.program;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Names;
+import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.Roster;
+
+/** Applies a change of the roster to the invitations, so that no code undoes it. */
+final class InvitationUpdater {
+  private final Roster previous;
+  private final ProgramAuthority next;
+
+  /** The new names, by the comparison key of the former ones. Null until needed. */
+  private @Nullable Map<String, String> renamedVillages;
+
+  InvitationUpdater(Roster previous, ProgramAuthority next) {
+    this.previous = previous;
+    this.next = next;
+  }
+
+  Invitation updateInvitation(Invitation invitation) {
+    String deviceId = invitation.enrolment().deviceId();
+    Invitation kept =
+        invitation.retainFacilities(id -> !Facilities.endsMembership(previous, next, id, deviceId));
+    if (invitation.used()) {
+      return kept;
+    }
+    Enrolment enrolment = invitation.enrolment();
+    Member before = previous.findMember(deviceId);
+    Member after = next.findMember(deviceId);
+    if (invitation.generation() > 0 && before != null && after != null) {
+      if (before.index() != after.index() && !isSameWorker(before.enrolment(), after.enrolment())) {
+        return kept.markExpired();
+      }
+      enrolment = applyEdit(enrolment, before.enrolment(), after.enrolment());
+    }
+    String village = getRenamedVillages().get(Names.getComparisonKey(enrolment.village()));
+    return kept.withDetails(
+        village == null ? enrolment : enrolment.withVillage(village), kept.facilities());
+  }
+
+  private static boolean isSameWorker(Enrolment first, Enrolment second) {
+    return first.name().equals(second.name()) && first.village().equals(second.village());
+  }
+
+  private static Enrolment applyEdit(Enrolment invited, Enrolment before, Enrolment after) {
+    Function<Function<Enrolment, String>, String> mergeField =
+        field ->
+            Names.getComparisonKey(field.apply(invited))
+                        .equals(Names.getComparisonKey(field.apply(before)))
+                    && !field.apply(before).equals(field.apply(after))
+                ? field.apply(after)
+                : field.apply(invited);
+    return new Enrolment(
+        invited.deviceId(),
+        mergeField.apply(Enrolment::name),
+        mergeField.apply(Enrolment::village),
+        (before.publisher() == after.publisher() ? invited : after).publisher(),
+        mergeField.apply(Enrolment::district));
+  }
+
+  private Map<String, String> getRenamedVillages() {
+    if (renamedVillages == null) {
+      renamedVillages = new HashMap<>();
+      for (Member before : previous.getMembers()) {
+        Member after = next.findMember(before.index());
+        if (after != null
+            && !after.revoked()
+            && after.villageIndex() == before.villageIndex()
+            && !after.enrolment().village().equals(before.enrolment().village())) {
+          renamedVillages.put(
+              Names.getComparisonKey(before.enrolment().village()), after.enrolment().village());
+        }
+      }
+    }
+    return renamedVillages;
+  }
+}

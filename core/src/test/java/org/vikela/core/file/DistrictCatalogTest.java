@@ -169,6 +169,28 @@ class DistrictCatalogTest {
   }
 
   @Test
+  void villageThatChangesDistrictKeepsItsAlertUntilThatExpires() {
+    Audience audience = new Audience(false, List.of("Sega", "Yala"));
+    callFiles(
+        siayaClinic, files -> files.getAlerts().sendAlert("cholera", audience, 20 * Micros.DAY));
+    network.runSessions(amina, siayaClinic, office);
+    moveDevice(amina, "Busia");
+    moveDevice(akinyi, "Busia");
+    akinyi.boot();
+
+    network.runSessions(amina, juma, akinyi, office);
+    network.runFor(15 * Micros.DAY);
+    network.runSessions(amina, juma, akinyi);
+
+    assertThat(listAlertTexts(amina)).containsExactly("cholera");
+    assertThat(listAlertTexts(akinyi)).containsExactly("cholera");
+    network.runFor(7 * Micros.DAY);
+    amina.boot();
+    network.runSessions(amina, juma);
+    assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).isEmpty();
+  }
+
+  @Test
   void custodySurvivesAMoveAndRestoresALostPublisher() {
     TestFile file = fixture.publishFile(siayaClinic, 1_000);
     network.runSessions(siayaClinic, amina);
@@ -193,7 +215,7 @@ class DistrictCatalogTest {
   void formerDistrictsLogsAreDeletedWithItsLastCopy() {
     TestFile file = fixture.publishFile(siayaClinic, 1_000);
     network.runSessions(siayaClinic, amina);
-    moveDevice(amina, "Busia");
+    moveDevice(amina, "Busia", "Butula");
     callFiles(siayaClinic, files -> files.withdrawFile(file.id()));
 
     network.runSessions(amina, siayaClinic);
@@ -273,7 +295,7 @@ class DistrictCatalogTest {
     TestFile file = fixture.publishFile(siayaClinic, 1_000);
     callFiles(siayaClinic, files -> files.withdrawFile(file.id()));
     network.runSessions(siayaClinic, amina);
-    moveDevice(amina, "Busia");
+    moveDevice(amina, "Busia", "Butula");
     network.getRadio().openLink(amina, juma);
     network.getRadio().openLink(amina, busiaClinic);
     network.runUntil(
@@ -313,7 +335,13 @@ class DistrictCatalogTest {
   }
 
   private void moveDevice(TestDevice device, String district) {
-    authority.getAuthority().editMember(ENROLMENTS.get(device.getIndex()).withDistrict(district));
+    moveDevice(device, district, ENROLMENTS.get(device.getIndex()).village());
+  }
+
+  private void moveDevice(TestDevice device, String district, String village) {
+    authority
+        .getAuthority()
+        .editMember(ENROLMENTS.get(device.getIndex()).withDistrict(district).withVillage(village));
     authority.pushRoster(network.getDevices().toArray(TestDevice[]::new));
   }
 

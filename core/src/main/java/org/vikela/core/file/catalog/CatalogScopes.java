@@ -4,24 +4,30 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.Scope;
 import org.vikela.core.identity.ScopeSet;
+import org.vikela.core.kernel.Kernel;
 
 /**
- * The scopes whose logs a device replicates: those that its roster entry gives it, and any other of
- * which it has stored a page, as after a move. Nothing here is stored.
+ * The scopes whose logs a device replicates: those that its roster entry gives it, its {@link
+ * FormerDistricts}, and any other of which it has stored a page, as after a move.
  */
 public final class CatalogScopes {
+  private final Kernel kernel;
   private final Membership membership;
+  private final FormerDistricts formerDistricts;
   private final Map<String, Scope> scopesByDistrict = new HashMap<>();
   private final Set<Scope> storedScopes = new TreeSet<>();
   private final Set<Scope> importedScopes = new TreeSet<>();
 
-  CatalogScopes(Membership membership) {
+  CatalogScopes(Kernel kernel, Membership membership) {
+    this.kernel = kernel;
+    formerDistricts = new FormerDistricts(kernel, membership);
     this.membership = membership;
   }
 
@@ -52,6 +58,7 @@ public final class CatalogScopes {
     }
     List<Scope> scopes = new ArrayList<>(storedScopes);
     scopes.addAll(importedScopes);
+    scopes.addAll(formerDistricts.listScopes());
     scopes.addAll(rosterScopes.districts());
     return ScopeSet.of(scopes);
   }
@@ -59,6 +66,24 @@ public final class CatalogScopes {
   /** Returns whether only other districts list {@code title}. */
   public boolean isForeign(Title title) {
     return !title.isNational() && !getRosterScopes().containsAny(title.getScopes());
+  }
+
+  /**
+   * Returns whether the logs of {@code scope} have, or may yet get, a live alert for this village.
+   */
+  public boolean isNeededForAlerts(Scope scope, AlertIndex alerts) {
+    return formerDistricts.listScopes().contains(scope)
+        || alerts.getIds().stream()
+            .map(id -> Objects.requireNonNull(alerts.findAlert(id)))
+            .anyMatch(
+                alert ->
+                    alert.scope().equals(scope)
+                        && alert.expiryMicros() > kernel.getClock().getAgeMicros()
+                        && alert
+                            .statement()
+                            .villages()
+                            .indexes()
+                            .get(membership.getSelf().villageIndex()));
   }
 
   /** Returns the other districts with stored logs, except those imported since the last load. */

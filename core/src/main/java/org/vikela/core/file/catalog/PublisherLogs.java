@@ -73,7 +73,7 @@ public final class PublisherLogs {
     this.kernel = kernel;
     this.membership = membership;
     this.suspensions = suspensions;
-    scopes = new CatalogScopes(membership);
+    scopes = new CatalogScopes(kernel, membership);
     unsavedPages = new UnsavedPages(kernel, PAGES);
     this.listener = listener;
     this.suspensionListener = suspensionListener;

@@ -31,7 +31,7 @@ final class ForeignTitles {
       titles.removeIf(
           title -> !title.getScopes().contains(scope) || !catalog.getScopes().isForeign(title));
       titles.removeIf(this::releaseTitle);
-      if (titles.isEmpty()) {
+      if (titles.isEmpty() && !catalog.getScopes().isNeededForAlerts(scope, catalog.getAlerts())) {
         catalog.removeScope(scope);
       }
     }

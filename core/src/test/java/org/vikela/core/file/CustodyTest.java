@@ -220,6 +220,22 @@ class CustodyTest {
   }
 
   @Test
+  void unrequestedTitlesLeaveRoomForARequest() {
+    publisher.setSettings(createSettings(10 * CACHE_BYTES));
+    publisher.boot();
+    for (int count = 0; count < 20; count++) {
+      fixture.publishFile(publisher, CHUNK_BYTES);
+    }
+    network.runSessions(publisher, neighbor, publisher, neighbor);
+    TestFile video = fixture.publishFile(publisher, 2 * CHUNK_BYTES);
+
+    requestFile(neighbor, video);
+    network.runSessions(publisher, neighbor);
+
+    assertContent(neighbor, video);
+  }
+
+  @Test
   void keptFileIsNotEvictedForARequest() {
     TestFile form = cacheOnNeighbor();
     callFiles(neighbor, files -> files.keepFile(form.id()));

@@ -24,7 +24,7 @@ import org.vikela.core.file.storage.Copy;
  * custody therefore keep it, however stale or crossed the evidence is.
  */
 public final class Custody {
-  private static final int CUSTODIAN_COUNT = 2;
+  static final int CUSTODIAN_COUNT = 2;
 
   private final Catalog catalog;
   private final Copies copies;

@@ -33,6 +33,7 @@ public final class DownloadPlanner {
   private final Removals removals;
   private final EndedCopies endedCopies;
   private final CachePolicy policy;
+  private final PinQuota quota;
   private final long cacheBytes;
   private final BitSet inconsistentSlots = new BitSet();
 
@@ -44,7 +45,9 @@ public final class DownloadPlanner {
       Removals removals,
       EndedCopies endedCopies,
       CachePolicy policy,
+      PinQuota quota,
       long cacheBytes) {
+    this.quota = quota;
     this.assignedTitles = assignedTitles;
     this.catalog = catalog;
     this.copies = copies;
@@ -80,6 +83,17 @@ public final class DownloadPlanner {
       downloads.sort(Comparator.comparing(download -> download.valuation().use()));
     }
     return downloads;
+  }
+
+  /**
+   * Returns whether a download of {@code title} may start beside {@code promisedBytes} in flight.
+   */
+  public boolean isWithinQuota(Title title, long promisedBytes) {
+    return !policy.usesCustody()
+        || !title.isLive()
+        || isNeeded(title)
+        || assignedTitles.isAssigned(title)
+        || quota.allowsPrefetch(title, promisedBytes);
   }
 
   /** Returns false once the title has ended or is whole, or the app no longer waits for it. */

@@ -115,7 +115,15 @@ public final class LocalFiles implements ContentWriter.Listener {
     removals = new Removals(kernel, copies, custody, assignedTitles);
     planner =
         new DownloadPlanner(
-            catalog, copies, requests, assignedTitles, removals, endedCopies, policy, cacheBytes);
+            catalog,
+            copies,
+            requests,
+            assignedTitles,
+            removals,
+            endedCopies,
+            policy,
+            quota,
+            cacheBytes);
     suspendedCopies = new SuspendedCopies(catalog.getLogs().getSuspensions(), copies);
     space =
         new CacheSpace(

@@ -1,6 +1,7 @@
 package org.vikela.core.file.local;
 
 import org.vikela.core.cache.CacheKnowledge;
+import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.storage.Copies;
 import org.vikela.core.file.storage.Copy;
 
@@ -11,6 +12,9 @@ final class PinQuota {
 
   /** A device that is alone in its village keeps more of its cache for titles in transit. */
   private static final double RELAY_SHARE = 0.1;
+
+  /** Once pinned copies exceed this share, no download that nobody awaits may add to them. */
+  private static final double PREFETCH_SHARE = 0.7;
 
   private final Copies copies;
   private final CacheKnowledge knowledge;
@@ -23,8 +27,24 @@ final class PinQuota {
   }
 
   boolean hasRoomFor(Copy added) {
+    return hasRoomFor(
+        added.isPinned() ? 0 : added.getHeldBytes(),
+        knowledge.isAloneInVillage() ? RELAY_SHARE : SHARE);
+  }
+
+  /**
+   * Returns whether a title that no device is known to need may be downloaded. Without two other
+   * custodians its copy cannot be evicted, so such copies must leave room for requests.
+   */
+  boolean allowsPrefetch(Title title, long promisedBytes) {
+    return knowledge.getEvidence().listCustodians(title.getSlot()).size() >= Custody.CUSTODIAN_COUNT
+        || knowledge.getDemand().hasOpenDemand(title.getSlot())
+        || hasRoomFor(promisedBytes, PREFETCH_SHARE);
+  }
+
+  private boolean hasRoomFor(long addedBytes, double share) {
     long sharedBytes = cacheBytes;
-    long pinnedBytes = added.isPinned() ? 0 : added.getHeldBytes();
+    long pinnedBytes = addedBytes;
     for (Copy copy : copies.getAll()) {
       if (copy.isPublished()) {
         sharedBytes -= copy.getHeldBytes();
@@ -32,6 +52,6 @@ final class PinQuota {
         pinnedBytes += copy.getHeldBytes();
       }
     }
-    return pinnedBytes <= sharedBytes * (knowledge.isAloneInVillage() ? RELAY_SHARE : SHARE);
+    return pinnedBytes <= sharedBytes * share;
   }
 }

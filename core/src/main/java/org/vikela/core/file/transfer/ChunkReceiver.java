@@ -206,6 +206,7 @@ final class ChunkReceiver {
             .getPlan()
             .byteBudget()
             .allowsTitle(promisedBytes + copies.getMissingBytes(download.title()))
+        && planner.isWithinQuota(download.title(), promisedBytes)
         && space.canFit(download, promisedBytes);
   }
 

@@ -3,7 +3,6 @@ package org.vikela.node.client;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -137,15 +136,15 @@ public final class DeviceClient {
   /**
    * Streams {@code file}, which may be a pipe, as the request's body.
    *
-   * @throws FileSystemException if {@code file} cannot be opened or read
+   * @throws FileSystemException if {@code file} cannot be opened or read, or changes meanwhile
    */
   public JsonNode uploadFile(String method, String path, Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IllegalArgumentException(file + " is a directory");
     }
-    try (InputStream body = openFile(file)) {
+    try (UploadedFileStream body = UploadedFileStream.open(file)) {
       return createCall(method, path, Map.of("Content-Type", "application/octet-stream"))
-          .sendBody(body, Files.isRegularFile(file) ? Files.size(file) : HttpCall.UNKNOWN_LENGTH)
+          .sendBody(body, body.getLength())
           .readJson();
     }
   }
@@ -160,20 +159,6 @@ public final class DeviceClient {
 
   public void downloadTo(String path, OutputStream output) throws IOException {
     createCall("GET", path, Map.of()).readBody(output);
-  }
-
-  private static InputStream openFile(Path file) throws IOException {
-    return new FilterInputStream(Files.newInputStream(file)) {
-      @Override
-      public int read(byte[] buffer, int offset, int length) throws IOException {
-        try {
-          return super.read(buffer, offset, length);
-        } catch (IOException e) {
-          throw (IOException)
-              new FileSystemException(file.toString(), null, e.getMessage()).initCause(e);
-        }
-      }
-    };
   }
 
   private HttpCall createCall(String method, String path, Map<String, String> extraHeaders)

@@ -18,6 +18,7 @@ import org.vikela.runtime.driver.Radio;
 import org.vikela.runtime.odk.QueuedSubmissionSender;
 import org.vikela.runtime.server.ApiServer;
 import org.vikela.runtime.server.DeviceEndpoint;
+import org.vikela.runtime.store.ContentEncrypter;
 import org.vikela.runtime.store.DataDirectory;
 import org.vikela.runtime.store.DirectoryLock;
 import org.vikela.runtime.store.DurableFiles;
@@ -81,6 +82,8 @@ public final class RunningDevice<R extends Radio & AutoCloseable> implements Aut
           }
           host.finishStep(driver, committed);
         });
+    ContentEncryptionTask.startEncrypting(
+        driver, new ContentEncrypter((SqliteStore) platform.store()));
     resources.push(SearchIndexer.startIndexing(driver, endpoint.changes()));
     resources.push(
         QueuedSubmissionSender.startSending(driver, endpoint.changes(), host::findOdkDestination));

@@ -10,9 +10,13 @@ import org.vikela.core.platform.Table;
 public final class FileInspector {
   private FileInspector() {}
 
-  /** Returns the tables of published content, and the one that {@link #listFiles} decodes. */
+  /** Returns the table of chunk hashes, and the one that {@link #listFiles} decodes. */
   public static List<Table> listPublicTables() {
-    return CopyRecovery.listTables();
+    return CopyRecovery.listMetadataTables();
+  }
+
+  public static List<Table> listContentTables() {
+    return CopyRecovery.listContentTables();
   }
 
   public static List<StoredFile> listFiles(StoreReader store) {

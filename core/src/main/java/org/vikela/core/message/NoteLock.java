@@ -8,10 +8,13 @@ import org.vikela.core.kernel.RequestRejectedException;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Decides whether apps may read or change the notes and drafts of this handset. They may not once
- * it knows that it is revoked, since a thief may hold it. The lock stores and erases nothing.
+ * Decides whether apps may read or change the notes and drafts of this handset, and read its files.
+ * They may not once it knows that it is revoked, since a thief may hold it. The lock stores and
+ * erases nothing.
  */
 public final class NoteLock {
+  public static final String ERROR_CODE = "notes_locked";
+
   private static final String PURPOSE = "vikela export of a revoked handset";
 
   private final Membership membership;
@@ -39,7 +42,7 @@ public final class NoteLock {
     if (isLocked() && !isPermitValid(permit)) {
       throw new RequestRejectedException(
           RequestRejectedException.Reason.FORBIDDEN,
-          "notes_locked",
+          ERROR_CODE,
           permit.length == 0
               ? "this handset is revoked, so its notes are locked; 'vikela inbox --export FILE"
                   + " --program-key FILE' recovers them"

@@ -5,6 +5,8 @@ import java.io.OutputStream;
 import java.util.Optional;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
+import org.vikela.core.kernel.RequestRejectedException;
+import org.vikela.core.message.NoteLock;
 import org.vikela.runtime.driver.DeviceAccess;
 import org.vikela.runtime.http.HttpException;
 import org.vikela.runtime.http.Json;
@@ -29,8 +31,19 @@ public record FileContent(DeviceAccess device, FileId id, FileInfo.Listing listi
     return new FileContent(device, file.id(), listing);
   }
 
+  /** Refuses with 403 on a revoked handset, since any file may be a list of patients. */
+  public static void requireUnlocked(DeviceAccess device) {
+    if (device.query(services -> services.messages().getLock().isLocked())) {
+      throw new RequestRejectedException(
+          RequestRejectedException.Reason.FORBIDDEN,
+          NoteLock.ERROR_CODE,
+          "this handset is revoked, so its files are locked");
+    }
+  }
+
   /** Returns the content, or the part that the request's Range header selects. */
   public Response createResponse(Request request) throws IOException {
+    requireUnlocked(device);
     long length = listing.contentBytes();
     String entityTag = "\"" + id + "\"";
     Optional<Response> conditionalAnswer = Preconditions.evaluateRequest(request, entityTag);

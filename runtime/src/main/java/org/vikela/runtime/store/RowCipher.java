@@ -41,15 +41,24 @@ final class RowCipher {
         : aead.encryptBytes(KeyEncoding.encodeKey(storedKey), value);
   }
 
-  /** Returns null if {@code storedValue} fails authentication. */
+  /** Returns null if {@code storedValue} fails authentication, and cannot be plaintext. */
   byte @Nullable [] decryptValue(StoreKey storedKey, byte[] storedValue) {
-    return aead == null || !StoreEncryption.hasSecretValues(storedKey.tableId())
+    if (aead == null || !StoreEncryption.hasSecretValues(storedKey.tableId())) {
+      return storedValue;
+    }
+    byte[] value = aead.decryptBytes(KeyEncoding.encodeKey(storedKey), storedValue);
+    return value == null && StoreEncryption.mayHavePlaintextValues(storedKey.tableId())
         ? storedValue
-        : aead.decryptBytes(KeyEncoding.encodeKey(storedKey), storedValue);
+        : value;
   }
 
   int getOverheadBytes(int tableId) {
     return encryptsValues(tableId) ? Aead.OVERHEAD_BYTES : 0;
+  }
+
+  /** Returns whether this cipher reads no plaintext value of the table. */
+  boolean requiresCiphertext(int tableId) {
+    return encryptsValues(tableId) && !StoreEncryption.mayHavePlaintextValues(tableId);
   }
 
   boolean encryptsValues(int tableId) {

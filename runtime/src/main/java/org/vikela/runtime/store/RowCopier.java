@@ -28,7 +28,10 @@ final class RowCopier implements TableMigration.RowWriter {
     this.target = target;
   }
 
-  /** Copies the rows of {@code source}, and links the chunk files that need no encryption. */
+  /**
+   * Copies the rows of {@code source}, and links the chunk files that the target can read as they
+   * are.
+   */
   void copyRows(RowSource source, ChunkFiles sourceFiles, RowCipher sourceCipher)
       throws IOException {
     List<Row> linkedRows = new ArrayList<>();
@@ -37,7 +40,8 @@ final class RowCopier implements TableMigration.RowWriter {
         (key, fileId, value) -> {
           if (fileId == Descriptor.NO_FILE) {
             copyRow(key, value, sourceCipher);
-          } else if (target.getCipher().encryptsValues(key.tableId())) {
+          } else if (sourceCipher.encryptsValues(key.tableId())
+              || target.getCipher().requiresCiphertext(key.tableId())) {
             secretFileIds.put(key, fileId);
           } else {
             linkedRows.addAll(describeFile(key, fileId, sourceFiles));

@@ -106,7 +106,7 @@ final class StoreMigrator {
     store.verifyAllValues();
     store.scanStoredRows(
         (key, fileId, value) -> {
-          if (fileId == Descriptor.NO_FILE && cipher.encryptsValues(key.tableId())) {
+          if (fileId == Descriptor.NO_FILE && cipher.requiresCiphertext(key.tableId())) {
             authenticationResults.add(cipher.decryptValue(key, value) != null);
           }
         });

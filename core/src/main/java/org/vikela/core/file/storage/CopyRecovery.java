@@ -58,9 +58,14 @@ public final class CopyRecovery {
     return files;
   }
 
-  /** Returns the tables that hold copies and their content. */
-  public static List<Table> listTables() {
-    return List.of(CopyRow.TABLE, ContentRows.MANIFESTS, ContentRows.CHUNKS, ContentRows.PIECES);
+  /** Returns the tables that describe copies. */
+  public static List<Table> listMetadataTables() {
+    return List.of(CopyRow.TABLE, ContentRows.MANIFESTS);
+  }
+
+  /** Returns the tables that hold the bytes of files. */
+  public static List<Table> listContentTables() {
+    return List.of(ContentRows.CHUNKS, ContentRows.PIECES);
   }
 
   /** Must run at start-up, before any copy is created. */

@@ -66,6 +66,7 @@ final class LibraryHandlers {
   }
 
   static Response exportTitles(Request request) throws IOException {
+    FileContent.requireUnlocked(request.getDevice());
     TitleQuery query = new TitleQuery(request, new FileJson(request)::isNew);
     List<FileContent> titles = listExportable(request, query.selectPage(query.listMatches()));
     if (titles.isEmpty()) {

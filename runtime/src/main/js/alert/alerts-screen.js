@@ -25,7 +25,9 @@ async function withdrawAlert(alertId) {
 
 function createAlertItem(alert) {
   const withdrawal = alert.state === 'withdrawn'
-    && describeWithdrawal(alert.sha256 ? 'alerts.titleWithdrawn' : 'alerts.withdrawn', alert.reason);
+    && (alert.suspended
+      ? translate(alert.sha256 ? 'alerts.titleSuspended' : 'alerts.suspended')
+      : describeWithdrawal(alert.sha256 ? 'alerts.titleWithdrawn' : 'alerts.withdrawn', alert.reason));
   return createElement('li.item.stack',
     createGroup(
       alert.isNew && createBadge('new', translate('alerts.new')),

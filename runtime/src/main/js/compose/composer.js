@@ -1,3 +1,4 @@
+import { describeAnsweredNote } from '../note/invalidation.js';
 import { findNoteById, loadSummaryById } from '../note/note-data.js';
 import { loadRoster } from '../platform/roster.js';
 import { formatPerson } from '../text/format.js';
@@ -93,7 +94,8 @@ export class Composer {
   async refreshReply(messageId, epoch) {
     const answeredNote = await findNoteById(messageId);
     const answeredNoteFound = Boolean(answeredNote);
-    showText(this.retractionAlert, answeredNote?.retracted_by && translate('retracted.answered'));
+    showText(this.retractionAlert, answeredNoteFound
+      && (answeredNote.retracted_by ? translate('answered.retracted') : describeAnsweredNote(answeredNote)));
     if (this.answeredNoteEpoch === epoch && !answeredNoteFound) {
       this.summary = null;
       const hadContent = !this.draft.isEmpty();

@@ -3,6 +3,7 @@ import { getChangePath } from '../note/note-data.js';
 import { callApi } from '../platform/api.js';
 import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
+import { createNotice } from '../ui/controls.js';
 import { askConfirmation } from '../ui/dialog.js';
 import { showConfirmation } from '../ui/toast.js';
 import { searchInbox } from './search.js';
@@ -40,6 +41,14 @@ const postDecision = (entry, suffix) => callApi(getChangePath(entry, suffix), { 
 
 export const createRejectButton = (entry) =>
   createActionButton('button.reject', translate('entry.reject'), () => postDecision(entry, '/reject'));
+
+/** Resolves with the indexes of the notes about which a colleague has reversed the decision that this device showed. */
+export const listOverturnedIndexes = async () => (await callApi('inbox/overturned')).entries.map((entry) => entry.index);
+
+export const createOverturnedParts = (entry) => (entry.overturned ? [
+  createNotice('danger', translate('overturned.notice')),
+  createActionButton('button.dismiss-overturned', translate('overturned.dismiss'), () => postDecision(entry, '/dismiss-overturned')),
+] : []);
 
 /** Returns the buttons of a disputed retraction, or of its note. */
 export function createDisputeButtons(entry) {

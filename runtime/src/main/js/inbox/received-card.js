@@ -54,7 +54,8 @@ function createActions(entry, hasText) {
 /** Returns the warning of an entry on which a records system keeps failing, and the button that sets it aside. */
 const createFailureParts = (entry) => (entry.failing ? [
   createNotice('warning', translate('entry.failingWarning', { reason: entry.failing.reason, name: entry.sender_name })),
-  createActionButton('button.skip', translate('entry.skip'), () => setMarks(entry, { set_aside: { reason: `Skipped after ${entry.failing.reason}` } })),
+  createActionButton('button.skip', translate('entry.skip'),
+    () => setMarks(entry, { set_aside: { reason: translate('entry.skipReason', { reason: entry.failing.reason }) } })),
 ] : []);
 
 function createAbsenceBody(entry, absence) {

@@ -1,5 +1,6 @@
 import { Composer } from '../compose/composer.js';
 import { getReplyDraftName, resolveDraftName } from '../compose/draft.js';
+import { createOverturnedParts, listOverturnedIndexes } from '../inbox/decisions.js';
 import { createReceivedParts } from '../inbox/received-card.js';
 import { createSentParts, prepareSentNote, requestedAdditions } from '../outbox/sent-card.js';
 import { callApi, callIfPresent } from '../platform/api.js';
@@ -7,9 +8,11 @@ import { isAddressable, loadRoster } from '../platform/roster.js';
 import { translate } from '../text/translate.js';
 import { requestRefresh } from '../ui/action.js';
 import { createNotice, createUserText } from '../ui/controls.js';
+import { showDialogWarning } from '../ui/dialog.js';
 import { createElement, getElement, renderList, revealElement, showText } from '../ui/dom.js';
 import { isAttended } from '../ui/visibility.js';
 import { closeViewer } from './attachment.js';
+import { describeInvalidations, findInvalidation } from './invalidation.js';
 import { createMemberParts } from './member-card.js';
 import { expireCachedNotes, getApiPath, getFragment, isDeleted, loadForm, summarizeNote } from './note-data.js';
 import { countAwaitedAttachments, createOriginNotices, isOnwardUpdate } from './origin.js';
@@ -52,11 +55,13 @@ function findCopyAddress(note, notes, roster, status) {
 /** Adds to each note what its card needs from the roster, its form and the note that it replies to. */
 async function prepareNotes(notes, roster, status) {
   const forms = await Promise.all(notes.map(loadForm));
+  const overturnedIndexes = await listOverturnedIndexes();
   const summaries = new Map(notes.map((note, position) => [note.message_id, summarizeNote(note, forms[position])]));
   return notes.map((note, position) => ({
     ...(note.direction === 'out' ? prepareSentNote(note, roster, status) : note),
     facilityName: note.direction === 'in' && note.destination !== status.device_id && note.destination_name,
     form: forms[position],
+    overturned: note.direction === 'in' && overturnedIndexes.includes(note.index),
     own: note.direction === 'in' && roster.byId.get(note.sender)?.device_id === status.device_id,
     answersShownNote: notes.some((other) => other.message_id === note.in_reply_to),
     ownReplyIds: notes.filter((other) => isOwnReply(other, note)).map((reply) => reply.message_id),
@@ -73,6 +78,7 @@ function createCard(note) {
   const { header, body, actions } = PART_FACTORIES[note.direction](note);
   return createElement(`li.card.stack.${note.direction}${note.priority === 'urgent' ? '.urgent' : ''}`,
     createElement('div.card-header', ...header),
+    ...createOverturnedParts(note),
     ...createOriginNotices(note),
     note.author && !note.origin && createNotice('neutral.author', translate(note.direction === 'out' ? 'author.sent' : 'author.received',
       { author: note.author, name: note.sender_name })),
@@ -126,19 +132,22 @@ export function createConversationScreen(tabName, id) {
   let composer = null;
   let answeredName = '';
   let initialNames = null;
-  let validIds = [];
+  let statesById = new Map();
   let presentCount = 0;
 
-  /** A card's own warning may be scrolled away, or under the photo viewer. */
-  function showRetractions(notes) {
-    const previousIds = validIds;
+  /** A card's own warning may be scrolled away, or under the photo viewer or another dialog. */
+  function showInvalidations(notes) {
     const present = notes.filter((note) => !isDeleted(note));
-    const retracted = present.filter((note) => note.direction === 'in' && (note.retracted_by || note.origin_warning === 'retracted'));
-    validIds = present.filter((note) => !note.retracted_by).map((note) => note.message_id);
-    showText(retractionBanner, retracted.length > 0 && translate('banner.retracted', { count: retracted.length }));
-    if (previousIds.some((messageId) => !validIds.includes(messageId)) || present.length < presentCount) {
+    const previousStates = statesById;
+    const getState = (note) => (note.retracted_by ? 'retracted' : findInvalidation(note));
+    statesById = new Map(present.map((note) => [note.message_id, getState(note)]));
+    const changed = present.filter((note) =>
+      getState(note) && previousStates.has(note.message_id) && previousStates.get(note.message_id) !== getState(note));
+    showText(retractionBanner, describeInvalidations(present));
+    if (changed.length > 0 || present.length < presentCount) {
       closeViewer();
     }
+    showDialogWarning(describeInvalidations(changed));
     presentCount = present.length;
   }
 
@@ -204,7 +213,7 @@ export function createConversationScreen(tabName, id) {
     renderList(list, notes, createCard);
     readMarker.notes = notes;
 
-    showRetractions(notes);
+    showInvalidations(notes);
     const focusedComposer = composer?.textArea === document.activeElement && composer;
     updateComposer(answerable, notes[openedPosition], draftKeys);
     if (firstRendering && notes.length > 0) {

@@ -1,6 +1,7 @@
 // Words a retraction and the note that it retracts, at either end.
 import { translate } from '../text/translate.js';
 import { createNotice } from '../ui/controls.js';
+import { findInvalidation } from './invalidation.js';
 
 /** Returns the note's badge as [tone, text], if it is retracted or a retraction. */
 export const describeRetraction = (note) => (note.retracted_by && ['danger', translate('retracted.badge')])
@@ -23,7 +24,7 @@ export function createRetractionNotices(entry) {
   return [
     entry.retracts && createNotice('warning', describeOwnEffect(entry)),
     entry.retracted_by && createNotice('danger', translate(entry.forwarded ? 'retracted.forwarded' : 'retracted.notice')),
-    entry.disputed_by && createNotice('danger', translate('dispute.notice', { name: entry.sender_name })),
-    entry.rejected_retraction && createNotice('neutral', translate('dispute.rejected')),
+    entry.disputed_by && !entry.rejected && createNotice('danger', translate('dispute.notice', { name: entry.sender_name })),
+    entry.rejected_retraction && entry.kind === 'message' && !findInvalidation(entry) && createNotice('neutral', translate('dispute.rejected')),
   ];
 }

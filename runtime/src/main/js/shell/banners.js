@@ -2,6 +2,7 @@
 import { describeTitleNotice } from '../alert/alert-text.js';
 import { describeDamageWarning } from '../device/damage.js';
 import { isPinResetUnseen } from '../device/pin-reset.js';
+import { listOverturnedIndexes } from '../inbox/decisions.js';
 import { clearInboxFilters, isInboxFiltered } from '../inbox/filters.js';
 import { searchInbox, URGENT_UNREAD } from '../inbox/search.js';
 import { getFragment } from '../note/note-data.js';
@@ -76,7 +77,14 @@ async function refreshWaiting(status) {
   showBanner('waiting-banner', items.length > 0 && translate('banner.waiting', { senders: joinParts(...items, others) }));
 }
 
-export const refreshBanners = (status) => Promise.all([refreshUnread(), refreshOverdue(), refreshAlerts(), refreshWaiting(status)]);
+async function refreshOverturned() {
+  const indexes = await listOverturnedIndexes();
+  setAttributes(getElement('overturned-banner'), { href: indexes.length > 0 ? `#inbox/${indexes[0]}` : '#inbox' });
+  showBanner('overturned-banner', indexes.length > 0 && translate('banner.overturned', { count: indexes.length }));
+}
+
+export const refreshBanners = (status) =>
+  Promise.all([refreshUnread(), refreshOverturned(), refreshOverdue(), refreshAlerts(), refreshWaiting(status)]);
 
 export function clearBanners() {
   Array.from(getElement('warnings').children).forEach((banner) => showText(banner, ''));

@@ -1,5 +1,5 @@
 import { translate } from '../text/translate.js';
-import { createButton, createGroup } from './controls.js';
+import { createButton, createGroup, createNotice } from './controls.js';
 import { createElement, setAttributes } from './dom.js';
 
 const CONFIRMED = 'confirmed';
@@ -9,6 +9,14 @@ const isAccessDenied = () => document.body.classList.contains('no-access');
 
 export function closeDialog(result = '') {
   Array.from(document.querySelectorAll('dialog[open]')).pop()?.close(result);
+}
+
+/** Adds `text`, unless it is empty, to the top of each open dialog, which covers the page's banners. */
+export function showDialogWarning(text) {
+  for (const dialog of text ? document.querySelectorAll('dialog[open]') : []) {
+    dialog.prepend(setAttributes(createNotice('danger.note-warning', text), { role: 'alert' }));
+    dialog.scrollTop = 0;
+  }
 }
 
 /** Shows a modal dialog, and resolves with the argument of closeDialog. */

@@ -269,6 +269,21 @@ paths:
                         note_count: {type: integer, description: Includes the urgent notes}
                         urgent_count: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/overturned:
+    get:
+      operationId: listOverturnedNotes
+      summary: List the notes about which a colleague's decision has reversed the one that this device showed.
+      responses:
+        "200":
+          description: Their latest entries, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries: {type: array, items: {type: object, required: [index], properties: {index: {type: integer}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/inbox/search:
     get:
       operationId: searchInbox
@@ -497,6 +512,18 @@ paths:
     post:
       operationId: rejectInboxEntry
       summary: Record that a quarantined note of a revoked handset is not genuine. It stays quarantined, and can still be accepted.
+      parameters:
+        - $ref: "#/components/parameters/Index"
+        - $ref: "#/components/parameters/DeviceEpoch"
+      responses:
+        "200":
+          description: The entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/InboxEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/inbox/{index}/dismiss-overturned:
+    post:
+      operationId: dismissOverturnedNote
+      summary: Remove the note from this device's list of overturned decisions.
       parameters:
         - $ref: "#/components/parameters/Index"
         - $ref: "#/components/parameters/DeviceEpoch"
@@ -1491,6 +1518,7 @@ components:
         age_s: {type: integer, description: The time since it or its withdrawal reached this device}
         addressed: {type: boolean, description: Whether it is for this device's user}
         unconfirmed: {type: boolean, description: "It is active, but a restore or damage may have erased its withdrawal"}
+        suspended: {type: boolean, description: "It counts as withdrawn, because it had rung or was held here before its publisher's cut suspended it"}
         rung: {type: boolean}
         opened: {type: boolean}
     Audience:
@@ -1948,7 +1976,7 @@ components:
         epoch: {type: integer, description: Random for each start}
         headquarters: {type: string, description: The id of the device that collects fleet reports}
         clone_detected: {type: boolean, description: Another copy of this data directory ran in the last week}
-        notes_locked: {type: boolean, description: "The handset knows that it is revoked. Calls on notes and drafts get 403 with the code notes_locked, and sent notes are listed without content"}
+        notes_locked: {type: boolean, description: "The handset knows that it is revoked. Calls on notes, drafts and the content of files get 403 with the code notes_locked, and sent notes are listed without content"}
         roster_version: {type: integer}
         roster_digest: {type: string, description: Equal on devices that have the same roster}
         roster_index: {type: integer, description: This device's number in the roster}

@@ -191,6 +191,17 @@ public final class ReceivedNotes {
     return log.getEditor().decideDispute(index, accepted);
   }
 
+  /** Returns the notes about which a colleague has reversed the decision that this device showed. */
+  public List<Long> listOverturnedIndexes() {
+    return log.getEditor().getOverturned().listIndexes();
+  }
+
+  /** Removes {@code index} from {@link #listOverturnedIndexes}, and returns its entry. */
+  public InboxEntry dismissOverturned(long index) {
+    log.getEditor().getOverturned().dismissNote(index);
+    return getEntry(index);
+  }
+
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
   public InboxEntry retryEntry(long index) {
     return log.getEditor().retryEntry(index);

@@ -213,6 +213,29 @@ class RevokedPublisherTest {
   }
 
   @Test
+  void noticeOfASuspendedAlertRingsOnceAndEndsWithALaterCut() {
+    long id = sendAlert(stolen, "Cholera");
+    copyCatalog(stolen, worker);
+    copyCatalog(stolen, carrier);
+    callFiles(worker, files -> files.getAlerts().markOpened(id));
+    revokeWithCut();
+    authority.pushRoster(worker);
+    assertThat(worker.read(Services::files).getAlerts().listUnopenedAlerts())
+        .map(Alert::text, Alert::state, Alert::suspended, Alert::rung)
+        .containsExactly(tuple("Cholera", Alert.State.WITHDRAWN, true, false));
+
+    callFiles(worker, files -> files.getAlerts().markOpened(id));
+    worker.boot();
+    assertThat(worker.read(Services::files).getAlerts().listUnopenedAlerts()).isEmpty();
+
+    authority.signCut(stolen, carrier);
+    authority.pushRoster(worker);
+    assertThat(worker.read(Services::files).getAlerts().listUnopenedAlerts())
+        .map(Alert::state, Alert::suspended, Alert::rung)
+        .containsExactly(tuple(Alert.State.ACTIVE, false, false));
+  }
+
+  @Test
   void alertRingsAgainOnceItsWithdrawalIsSuspended() {
     long id = sendAlert(publisher, "Cholera");
     copyCatalog(publisher, stolen);
@@ -243,7 +266,7 @@ class RevokedPublisherTest {
     network.runSessions(carrier, worker, carrier);
 
     assertThat(listIds(worker)).containsOnly(chart.id(), earlier.id());
-    callFiles(worker, files -> assertThat(files.getAlerts().listAlerts()).isEmpty());
+    callFiles(worker, this::assertOnlyNoticeOfForgedTitle);
   }
 
   @ParameterizedTest
@@ -382,12 +405,23 @@ class RevokedPublisherTest {
         .id();
   }
 
+  /** No forged alert has rung, so none leaves a notice. */
+  private void assertOnlyNoticeOfForgedTitle(FileLibrary files) {
+    assertThat(files.getAlerts().listAlerts())
+        .hasSizeLessThanOrEqualTo(1)
+        .allSatisfy(
+            notice -> {
+              assertThat(notice.suspended()).isTrue();
+              assertThat(notice.fileId()).isNotNull().isNotIn(chart.id(), earlier.id());
+            });
+  }
+
   private void assertOnlyGenuineEntries(TestDevice device) {
     assertThat(listIds(device)).containsOnly(chart.id(), earlier.id());
     callFiles(
         device,
         files -> {
-          assertThat(files.getAlerts().listAlerts()).isEmpty();
+          assertOnlyNoticeOfForgedTitle(files);
           assertThat(files.isCatalogConfirmed()).isTrue();
         });
     assertContent(device, chart);

@@ -31,6 +31,9 @@ public final class Suspensions {
 
   private final Map<FileId, List<Listing>> listingsById = new TreeMap<>();
 
+  private final Map<Long, Listing> publicationsByKey = new TreeMap<>();
+  private final Map<Long, AlertIndex.Entry> alertsById = new TreeMap<>();
+
   private long digest;
 
   Suspensions(DeviceClock clock, Membership membership) {
@@ -61,6 +64,16 @@ public final class Suspensions {
         .map(Listing::name)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the alert with {@code id} that a suspended entry states. */
+  public AlertIndex.@Nullable Entry findAlert(long id) {
+    return alertsById.get(id);
+  }
+
+  /** Returns a suspended publication of the title with {@code key}, the first word of its id. */
+  public @Nullable Listing findPublication(long key) {
+    return publicationsByKey.get(key);
   }
 
   /** Returns the suspended statements about title {@code id}. */
@@ -104,13 +117,20 @@ public final class Suspensions {
     if (added.entry().statement() instanceof TitleStatement statement) {
       FileId id = statement.descriptor().id();
       long expiryMicros = added.entry().expiryMicros();
-      listingsById
-          .computeIfAbsent(id, key -> new ArrayList<>())
-          .add(Listing.fromStatement(added.log(), statement, expiryMicros));
+      Listing listing = Listing.fromStatement(added.log(), statement, expiryMicros);
+      listingsById.computeIfAbsent(id, key -> new ArrayList<>()).add(listing);
       if (statement.ttlMicros() != 0) {
+        publicationsByKey.put(id.word0(), listing);
         retainedUntilMicros.merge(
             id, cut.state() == CatalogCut.State.FINAL ? Long.MIN_VALUE : expiryMicros, Math::max);
       }
+    } else if (added.entry().statement() instanceof AlertStatement alert
+        && alert.ttlMicros() != 0) {
+      LogId log = added.log();
+      alertsById.put(
+          alert.id(),
+          new AlertIndex.Entry(
+              alert, log.publisherIndex(), log.getScope(), added.entry().expiryMicros()));
     }
     return true;
   }

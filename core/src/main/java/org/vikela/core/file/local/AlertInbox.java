@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.file.catalog.AlertIndex;
 import org.vikela.core.file.catalog.Catalog;
 import org.vikela.core.file.catalog.Listing;
+import org.vikela.core.file.catalog.Suspensions;
 import org.vikela.core.file.catalog.Title;
 import org.vikela.core.file.local.AlertMarks.Mark;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.AssignedItem;
 import org.vikela.core.file.model.Audience;
 import org.vikela.core.file.model.FileEvent;
+import org.vikela.core.file.model.FileId;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
@@ -29,8 +31,8 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.platform.Table;
 
 /**
- * The alerts for this device's user: publishers' texts, and the withdrawals of the alerts and
- * titles that it had. The notice about a title has the title's key as its id.
+ * The alerts for this device's user: publishers' texts, and the withdrawals and suspensions of the
+ * alerts and titles that it had. The notice about a title has the title's key as its id.
  */
 public final class AlertInbox {
   /** By SHA-256: an empty row for each title that has ever been whole on this device. */
@@ -72,6 +74,7 @@ public final class AlertInbox {
         .filter(title -> catalog.findWithdrawal(title) != null)
         .forEach(title -> reviewedIds.add(title.getKey()));
     index.getIds().forEach(this::reviewAlert);
+    reviewSuspensions();
     index.setListener(this::reviewAlert);
     membership.addListener(
         member -> {
@@ -227,7 +230,33 @@ public final class AlertInbox {
   }
 
   private boolean wasHeld(Title title) {
-    return kernel.getTransaction().get(HELD_TITLES, title.getId().toBytes()) != null;
+    return wasHeld(title.getId());
+  }
+
+  private boolean wasHeld(FileId id) {
+    return kernel.getTransaction().get(HELD_TITLES, id.toBytes()) != null;
+  }
+
+  /**
+   * Adds a notice for each suspended alert that has rung, and each suspended title that was held. A
+   * cut that suspends applied entries always reloads the device.
+   */
+  private void reviewSuspensions() {
+    for (long id : new ArrayList<>(marks.getMarksById().keySet())) {
+      Mark mark = Objects.requireNonNull(marks.findMark(id));
+      if (mark.addressed()
+          && mark.rung()
+          && !mark.withdrawn()
+          && index.findAlert(id) == null
+          && getSuspensions().findAlert(id) != null) {
+        saveArrival(id, true, true, false);
+      }
+    }
+    for (FileId id : getSuspensions().getFileIds()) {
+      if (catalog.findTitle(id) == null && marks.findMark(id.word0()) == null && wasHeld(id)) {
+        saveArrival(id.word0(), true, true, false);
+      }
+    }
   }
 
   private void reviewAlert(long id) {
@@ -321,7 +350,8 @@ public final class AlertInbox {
   private @Nullable Alert describeAlert(long id, Mark mark) {
     AlertIndex.Entry alert = index.findAlert(id);
     if (alert == null) {
-      return describeWithdrawnTitle(id, mark);
+      Title title = catalog.findTitle(id);
+      return title == null ? describeSuspension(id, mark) : describeWithdrawnTitle(title, mark);
     }
     AlertIndex.Entry withdrawal = index.findWithdrawal(id);
     Alert.State state = isExpired(alert) ? Alert.State.EXPIRED : Alert.State.ACTIVE;
@@ -341,28 +371,20 @@ public final class AlertInbox {
         mark.opened(),
         withdrawal == null
             && state == Alert.State.ACTIVE
-            && catalog.getConfirmation().isAlertUnconfirmed(id));
+            && catalog.getConfirmation().isAlertUnconfirmed(id),
+        false);
   }
 
-  private @Nullable Alert describeWithdrawnTitle(long key, Mark mark) {
-    Title title = catalog.findTitle(key);
-    Listing withdrawal = title == null ? null : catalog.findWithdrawal(title);
-    if (title == null || withdrawal == null) {
+  private @Nullable Alert describeWithdrawnTitle(Title title, Mark mark) {
+    Listing withdrawal = catalog.findWithdrawal(title);
+    if (withdrawal == null) {
       return null;
     }
     Listing ended = findEndedListing(title, withdrawal).orElse(title.getMainListing());
     return new Alert(
-        key,
+        title.getKey(),
         title.getId(),
-        catalog.getTitles().stream()
-            .filter(
-                other ->
-                    other.getListings().stream()
-                        .anyMatch(
-                            listing -> listing.isLive() && listing.nameHash() == ended.nameHash()))
-            .map(Title::getId)
-            .min(Comparator.naturalOrder())
-            .orElse(null),
+        findCurrentVersion(ended),
         Alert.State.WITHDRAWN,
         ended.name(),
         withdrawal.reason(),
@@ -373,7 +395,53 @@ public final class AlertInbox {
         true,
         mark.rung(),
         mark.opened(),
+        false,
         false);
+  }
+
+  /** Returns null unless {@code mark} is the notice of a suspended alert or title. */
+  private @Nullable Alert describeSuspension(long id, Mark mark) {
+    AlertIndex.Entry alert = getSuspensions().findAlert(id);
+    Listing title = getSuspensions().findPublication(id);
+    if (!mark.withdrawn() || (alert == null && title == null)) {
+      return null;
+    }
+    return new Alert(
+        id,
+        title == null ? null : title.getId(),
+        title == null ? null : findCurrentVersion(title),
+        Alert.State.WITHDRAWN,
+        title != null ? title.name() : Objects.requireNonNull(alert).statement().text(),
+        "",
+        getEnrolment(
+            title != null
+                ? title.signer().publisherIndex()
+                : Objects.requireNonNull(alert).publisherIndex()),
+        alert == null ? Audience.NOBODY : audiences.toAudience(alert.statement().villages()),
+        alert == null ? 0 : alert.statement().sentWallMillis(),
+        getAgeMicros(mark),
+        mark.addressed(),
+        mark.rung(),
+        mark.opened(),
+        false,
+        true);
+  }
+
+  /** Returns a title that is live under the name of {@code ended}. */
+  private @Nullable FileId findCurrentVersion(Listing ended) {
+    return catalog.getTitles().stream()
+        .filter(
+            other ->
+                other.getListings().stream()
+                    .anyMatch(
+                        listing -> listing.isLive() && listing.nameHash() == ended.nameHash()))
+        .map(Title::getId)
+        .min(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
+  private Suspensions getSuspensions() {
+    return catalog.getLogs().getSuspensions();
   }
 
   private long getAgeMicros(Mark mark) {

@@ -17,6 +17,7 @@ import org.vikela.core.kernel.Micros;
  * @param addressed whether it is for this device's user; publishers also see all other alerts
  * @param rung whether a host has notified the user
  * @param unconfirmed whether it is active, but a restore or damage may have erased its withdrawal
+ * @param suspended whether it is withdrawn by the cut of its publisher, and not by a statement
  */
 public record Alert(
     long id,
@@ -32,7 +33,8 @@ public record Alert(
     boolean addressed,
     boolean rung,
     boolean opened,
-    boolean unconfirmed) {
+    boolean unconfirmed,
+    boolean suspended) {
   public static final int MAX_TEXT_LENGTH = 500;
   public static final long DEFAULT_TTL_MICROS = 14 * Micros.DAY;
 

@@ -25,6 +25,7 @@ public final class InboxEditor {
   private final NotePayloads payloads;
   private final NoteResolver resolver;
   private final RecordWriter writer;
+  private final OverturnedDecisions overturned;
   private final List<Consumer<InboxEntry>> deletionListeners = new ArrayList<>();
   private final List<Consumer<InboxRecord>> erasureListeners = new ArrayList<>();
 
@@ -36,6 +37,11 @@ public final class InboxEditor {
     payloads = log.getPayloads();
     resolver = log.getResolver();
     writer = log.getWriter();
+    overturned = new OverturnedDecisions(transaction, records, resolver);
+  }
+
+  public OverturnedDecisions getOverturned() {
+    return overturned;
   }
 
   /** Changes the marks of entry {@code index}, unless it is deleted, and returns the entry. */
@@ -252,7 +258,9 @@ public final class InboxEditor {
         stored = records.requireAt(stored.getFirstIndex());
       }
     }
-    mergeFacts(stored, received.facts());
+    StoredRecord target = stored;
+    overturned.observeMerge(
+        target.record, received.facts(), () -> mergeFacts(target, received.facts()));
   }
 
   /** Adds {@code facts} to {@code stored}, and erases it if one of them is its deletion. */

@@ -132,6 +132,7 @@ final class AlertHandlers {
             .put("age_s", alert.ageMicros() / Micros.SECOND)
             .put("addressed", alert.addressed())
             .put("unconfirmed", alert.unconfirmed())
+            .put("suspended", alert.suspended())
             .put("rung", alert.rung())
             .put("opened", alert.opened());
     if (alert.sentWallMillis() > 0) {

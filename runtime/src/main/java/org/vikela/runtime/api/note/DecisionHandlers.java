@@ -1,5 +1,7 @@
 package org.vikela.runtime.api.note;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +56,23 @@ final class DecisionHandlers {
         request,
         entry -> entry.message() != null && entry.message().disputedRetractionId() != null,
         (inbox, index) -> inbox.decideDispute(index, false));
+  }
+
+  static Response listOverturned(Request request) {
+    ObjectNode json = Json.createObject();
+    ArrayNode entries = json.putArray("entries");
+    request
+        .getDevice()
+        .query(services -> services.messages().getInbox().listOverturnedIndexes())
+        .forEach(index -> entries.addObject().put("index", index));
+    return Response.fromJson(Status.OK, json);
+  }
+
+  static Response dismissOverturned(Request request) {
+    long index = InboxHandlers.parseIndex(request);
+    return InboxHandlers.createResponse(
+        request,
+        InboxHandlers.changeEntry(request, index, inbox -> inbox.dismissOverturned(index)));
   }
 
   /** The index may be that of the retraction, or of the note that it retracts. */

@@ -38,6 +38,7 @@ public final class NoteRoutes {
           new Route("GET", "/v1/changes", ChangeHandlers::listChanges),
           new Route("GET", "/v1/inbox/messages/{message_id}", InboxHandlers::getEntryById),
           new Route("GET", "/v1/inbox/waiting", InboxHandlers::listWaitingNotes),
+          new Route("GET", "/v1/inbox/overturned", DecisionHandlers::listOverturned),
           new Route("GET", "/v1/inbox/search", InboxSearch::searchInbox),
           new Route("GET", "/v1/inbox/{index}", InboxHandlers::getEntry),
           new Route("PATCH", "/v1/inbox/{index}", InboxHandlers::markEntry),
@@ -50,6 +51,8 @@ public final class NoteRoutes {
           new Route(
               "POST", "/v1/inbox/{index}/reject-retraction", DecisionHandlers::rejectRetraction),
           new Route("POST", "/v1/inbox/{index}/reject", DecisionHandlers::rejectEntry),
+          new Route(
+              "POST", "/v1/inbox/{index}/dismiss-overturned", DecisionHandlers::dismissOverturned),
           new Route("POST", "/v1/inbox/accept-notes", DecisionHandlers::acceptNotes),
           new Route("POST", "/v1/inbox/reject-retractions", DecisionHandlers::rejectRetractions),
           new Route("PUT", "/v1/forwarders", InboxHandlers::registerForwarder),

@@ -26,8 +26,7 @@ final class OutboxReader implements LogListing.BatchReader {
   /** The notes of the last batch, whose text is matched outside the device's call. */
   private final Map<Long, SearchedNote> searchedNotes = new HashMap<>();
 
-  private record SearchedNote(
-      OutboxEntry entry, @Nullable NoteContent content, List<String> fileNames) {}
+  private record SearchedNote(OutboxEntry entry, @Nullable NoteContent content) {}
 
   OutboxReader(Request request) {
     this.request = request;
@@ -48,17 +47,7 @@ final class OutboxReader implements LogListing.BatchReader {
         if (!text.isEmpty()) {
           NoteContent content =
               messages.getLock().isLocked() ? null : messages.findOutboxContent(entry.messageId());
-          searchedNotes.put(
-              entry.index(),
-              new SearchedNote(
-                  entry,
-                  content,
-                  content == null
-                      ? List.of()
-                      : messages
-                          .getAttachments()
-                          .listSent(entry.messageId(), content)
-                          .listNames()));
+          searchedNotes.put(entry.index(), new SearchedNote(entry, content));
         }
       }
     }
@@ -69,8 +58,7 @@ final class OutboxReader implements LogListing.BatchReader {
   public Optional<ObjectNode> completeEntry(ObjectNode row) {
     SearchedNote note = searchedNotes.remove(row.path("index").asLong());
     return note == null
-            || text.matchesNote(
-                note.entry.destination(), note.entry.messageId(), note.content, note.fileNames)
+            || text.matchesNote(note.entry.destination(), note.entry.messageId(), note.content)
         ? Optional.of(row)
         : Optional.empty();
   }

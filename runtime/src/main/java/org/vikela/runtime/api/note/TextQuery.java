@@ -118,11 +118,11 @@ final class TextQuery {
     };
   }
 
-  boolean matchesEntry(InboxEntry entry, List<String> fileNames) {
+  boolean matchesEntry(InboxEntry entry) {
     InboxEntry.Message message = entry.message();
     return message == null
-        ? matchesNote(entry.sender(), 0, null, fileNames)
-        : matchesNote(entry.sender(), message.messageId(), message.content(), fileNames);
+        ? matchesNote(entry.sender(), 0, null)
+        : matchesNote(entry.sender(), message.messageId(), message.content());
   }
 
   /** Returns whether {@code entry} is a submission whose patient has every term. */
@@ -140,15 +140,14 @@ final class TextQuery {
   }
 
   /** {@code party} is the sender of a received note, or the destination of a sent one. */
-  boolean matchesNote(
-      Member party, long messageId, @Nullable NoteContent content, List<String> fileNames) {
+  boolean matchesNote(Member party, long messageId, @Nullable NoteContent content) {
     if (isEmpty()) {
       return true;
     }
     List<Condition> missing = new ArrayList<>(listUnmetConditions(party));
     if (content != null && !missing.isEmpty()) {
       missing.removeIf(condition -> Objects.equals(condition.messageId, messageId));
-      fileNames.forEach(name -> removeFound(missing, name));
+      content.attachments().forEach(attachment -> removeFound(missing, attachment.name()));
       removeFound(missing, content.author());
       searchBody(missing, content);
     }

@@ -28,6 +28,7 @@ function createAlertItem(alert) {
     && (alert.suspended
       ? translate(alert.sha256 ? 'alerts.titleSuspended' : 'alerts.suspended')
       : describeWithdrawal(alert.sha256 ? 'alerts.titleWithdrawn' : 'alerts.withdrawn', alert.reason));
+  const publisher = withdrawal && !alert.suspended ? translate('alerts.withdrawnBy', { name: alert.publisher_name }) : alert.publisher_name;
   return createElement('li.item.stack',
     createGroup(
       alert.isNew && createBadge('new', translate('alerts.new')),
@@ -38,7 +39,7 @@ function createAlertItem(alert) {
     createNotice('danger', withdrawal),
     createNotice('neutral', alert.current_sha256 && translate('alerts.versionCurrent')),
     createNotice('warning', alert.unconfirmed && translate('alerts.unconfirmed')),
-    createHint(joinParts(alert.publisher_name, describeAudience(alert.assigned_to),
+    createHint(joinParts(publisher, describeAudience(alert.assigned_to),
       alert.sent_at && translate('alerts.sentAt', { time: formatTime(alert.sent_at) }), alert.arrival)),
     alert.withdrawable
       && createActionButton('button.delete', translate('alerts.withdraw'), () => withdrawAlert(alert.alert_id)));

@@ -50,14 +50,16 @@ export const createOverturnedParts = (entry) => (entry.overturned ? [
   createActionButton('button.dismiss-overturned', translate('overturned.dismiss'), () => postDecision(entry, '/dismiss-overturned')),
 ] : []);
 
+export const createAcceptRetractionButton = (entry) => createActionButton('button.accept-retraction', translate('dispute.accept'),
+  async () => await askConfirmation(translate('dispute.acceptQuestion'),
+    translate('dispute.acceptExplanation', { name: entry.sender_name }), translate('decision.confirm'))
+    && postDecision(entry, '/accept-retraction'));
+
 /** Returns the buttons of a disputed retraction, or of its note. */
 export function createDisputeButtons(entry) {
-  const acceptRetraction = async () => await askConfirmation(translate('dispute.acceptQuestion'),
-    translate('dispute.acceptExplanation', { name: entry.sender_name }), translate('decision.confirm'))
-    && postDecision(entry, '/accept-retraction');
   return [
     createActionButton('button.reject-retraction', translate('dispute.reject'), () => postDecision(entry, '/reject-retraction')),
-    createActionButton('button.accept-retraction', translate('dispute.accept'), acceptRetraction),
+    createAcceptRetractionButton(entry),
     entry.disputed_by && createBulkButton(entry, 'rejectRetractions'),
   ];
 }

@@ -48,6 +48,7 @@ export function listEntryWarnings(entry) {
     entry.possibly_forwarded && !entry.forwarded && translate('entry.possiblyForwarded'),
     (entry.late || entry.possibly_late) && translate(entry.late ? 'entry.lateWarning' : 'entry.possiblyLateWarning'),
     entry.corrects && entry.kind === 'message' && !entry.form?.is_correction && translate('entry.correctionWarning'),
+    entry.corrects && entry.kind === 'quarantined' && !entry.accepted_as && translate('entry.quarantinedCorrection'),
     entry.repeated_as && translate('entry.originalWarning'),
     entry.repeat_of && translate('entry.repeatWarning'),
     entry.recovered && translate(entry.out_of_order ? 'entry.outOfOrderWarning' : 'entry.recoveredWarning'),

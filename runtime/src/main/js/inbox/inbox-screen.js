@@ -82,8 +82,9 @@ export function createInboxScreen() {
 
   async function renderPage(page, urgentEntries, emptyText, filtered) {
     const urgentIndexes = new Set(urgentEntries.map((entry) => entry.index));
-    const otherEntries = page.entries.filter((entry) => filtered || (!urgentIndexes.has(entry.index)
-      && !(urgentEntries.length >= urgentList.limit && entry.priority === 'urgent' && !entry.read)));
+    const otherEntries = page.entries.filter((entry) => !urgentIndexes.has(entry.index)
+      && (filtered || !(urgentEntries.length >= urgentList.limit && entry.priority === 'urgent' && !entry.read)));
+    const emptyShown = filtered ? page.entries.length === 0 : urgentEntries.length === 0;
     const entries = [...urgentEntries, ...otherEntries].sort((first, second) => second.index - first.index);
     const rows = await Promise.all(entries.map(describeEntry));
     const selectRows = (selected) => selected.map((entry) => rows[entries.indexOf(entry)]);
@@ -94,10 +95,10 @@ export function createInboxScreen() {
     urgentSection.hidden = urgentEntries.length === 0;
     showText(urgentHeading, translate('banner.urgent', { count: urgentCount }));
     urgentList.renderItems(selectRows(urgentEntries), '', urgentCount);
-    showText(otherHeading, urgentEntries.length > 0 && (filtered || otherEntries.length > 0)
+    showText(otherHeading, urgentEntries.length > 0 && (emptyShown || otherEntries.length > 0)
       && translate(filtered ? 'inbox.matches' : 'list.otherNotes'));
     otherList.renderItems(selectRows(otherEntries),
-      (filtered || urgentEntries.length === 0) && emptyText,
+      emptyShown && emptyText,
       page.next_before ? Infinity : otherEntries.length);
   }
 

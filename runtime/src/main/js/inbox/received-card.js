@@ -9,7 +9,7 @@ import { translate } from '../text/translate.js';
 import { createActionButton } from '../ui/action.js';
 import { createGroup, createHint, createLink, createNotice } from '../ui/controls.js';
 import { createElement } from '../ui/dom.js';
-import { createBulkButton, createDisputeButtons, createRejectButton } from './decisions.js';
+import { createAcceptRetractionButton, createBulkButton, createDisputeButtons, createRejectButton } from './decisions.js';
 import { describeAbsence, describeSetAside, listEntryBadges, listEntryWarnings } from './entry-text.js';
 import { createOutcomeParts } from './outcomes.js';
 import { setMarks } from './search.js';
@@ -112,6 +112,7 @@ export function createReceivedParts(entry) {
         ...listEntryWarnings(entry).map((warning) => createNotice('warning', warning)),
         ...(entry.corrected_by ? createReplacedContent(entry) : createContent(entry)),
         ...(disputed ? createDisputeButtons(entry) : []),
+        entry.rejected_retraction && !entry.rejected && createAcceptRetractionButton(entry),
         (quarantined || (entry.set_aside && entry.kind === 'message'))
           && createAcceptButton(entry, translate(quarantined ? 'entry.accept' : 'entry.forwardAgain')),
         ...createFailureParts(entry),

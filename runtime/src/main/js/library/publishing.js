@@ -1,4 +1,5 @@
 // A publisher's dialogs. `entry` is a title as the API lists it, or {} before its first version.
+import { describeWithdrawal } from '../alert/alert-text.js';
 import { callApi, encodeQuery } from '../platform/api.js';
 import { loadRoster } from '../platform/roster.js';
 import { joinParts } from '../text/format.js';
@@ -101,6 +102,10 @@ async function listAliases(entry) {
 async function publishFile(file, parameters, progress, entry, aliases) {
   const upload = (changes) => uploadFile(`files?${encodeQuery({ ...parameters, ...changes }, ['course', 'language'])}`, file, progress);
   const liveNames = await listLiveNames(entry);
+  const withdrawal = entry.sha256 && liveNames.length === 0 && (await callApi(`files/${entry.sha256}`)).withdrawal;
+  if (withdrawal) {
+    throw new Error(describeWithdrawal('publish.withdrawnMeanwhile', withdrawal.reason));
+  }
   const otherNames = liveNames.filter((name) => name !== parameters.name);
   const keptNames = otherNames.filter((name) => name !== entry.name && !aliases.includes(name));
   const renamed = otherNames.length === liveNames.length;

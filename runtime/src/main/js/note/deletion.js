@@ -18,7 +18,12 @@ function deleteReply(messageId) {
 /** Creates the button that erases `note` and the user's replies to it, after she has confirmed `explanation`. */
 export function createDeleteButton(note, explanation) {
   const count = note.ownReplyIds.length;
-  const fullExplanation = count > 0 ? `${explanation} ${translate('delete.replies', { count })}` : explanation;
+  const fullExplanation = [
+    explanation,
+    count > 0 && translate('delete.replies', { count }),
+    (note.corrects || note.corrected_by) && translate('delete.versions'),
+    note.retracted_by && translate('delete.retraction'),
+  ].filter(Boolean).join(' ');
   return createActionButton('button.plain.delete', translate('delete.action'), async () => {
     if (await askConfirmation(translate('delete.question'), fullExplanation, translate('delete.action'))) {
       await callApi(getChangePath(note), { method: 'DELETE' });

@@ -191,7 +191,9 @@ public final class ReceivedNotes {
     return log.getEditor().decideDispute(index, accepted);
   }
 
-  /** Returns the notes about which a colleague has reversed the decision that this device showed. */
+  /**
+   * Returns the notes about which a colleague has reversed the decision that this device showed.
+   */
   public List<Long> listOverturnedIndexes() {
     return log.getEditor().getOverturned().listIndexes();
   }

@@ -123,7 +123,7 @@ class AlertsScreenTest {
     browser.typeText("#alert-reason", "Wrong ward");
     browser.clickElement("#dialog-confirm");
     amina.waitForValue("/v1/alerts?unopened=true", "/alerts/0/reason", "Wrong ward");
-    browser.waitForText("#alert-list", "no longer applies");
+    browser.waitForText("#alert-list", "no longer applies", "Withdrawn by Maseno Clinic");
     browser.setScreenSize(1280, 800);
     browser.saveScreenshot("alerts-laptop");
   }

@@ -60,6 +60,47 @@ class DecisionScreenTest {
   }
 
   @Test
+  void rejectionOfARetractionCanBeUndone() throws Exception {
+    amina.client().postAction("/v1/messages/" + amina.sendNote("clinic", REFERRAL) + "/retract");
+    clinic.waitForValue("/v1/inbox/2", "/kind", "message");
+    clinic.callApi("PATCH", "/v1/inbox/1", "{\"read\": true}".getBytes(UTF_8));
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("a[href='#inbox/1']");
+    browser.clickElement(".reject-retraction");
+    browser.waitForText("#conversation", "The note is valid");
+
+    browser.clickElement(".accept-retraction");
+    browser.clickElement("#dialog-confirm");
+
+    browser.waitForText("#conversation", "The sender has retracted this note");
+  }
+
+  @Test
+  void quarantinedCorrectionSaysThatItIsOne() throws Exception {
+    sendCorrectedNote();
+    clinic.waitForValue("/v1/inbox/2", "/kind", "message");
+    program.changeRoster(authority -> authority.revoke("amina"), clinic);
+    browser.openApp(clinic, "inbox");
+
+    browser.clickElement("a[href='#inbox/2']");
+
+    browser.waitForText("#conversation", "Weight 14 kg", "a correction of an earlier note");
+  }
+
+  @Test
+  void deletionOfACorrectionSaysThatItsOriginalStays() throws Exception {
+    sendCorrectedNote();
+    browser.openApp(clinic, "inbox");
+    browser.clickElement("a[href='#inbox/2']");
+    browser.waitForText("#conversation", "Weight 14 kg");
+
+    browser.clickElement("#conversation .delete");
+
+    browser.waitForText("dialog", "Its other versions stay");
+  }
+
+  @Test
   void revokedSendersNotesAreAcceptedTogetherWithoutHerRetraction() throws Exception {
     amina.sendNote("clinic", "first");
     amina.client().postAction("/v1/messages/" + amina.sendNote("clinic", "second") + "/retract");

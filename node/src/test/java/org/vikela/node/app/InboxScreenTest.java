@@ -68,6 +68,21 @@ class InboxScreenTest {
   }
 
   @Test
+  void urgentNoteThatArrivesUnderAFilterIsListedOnce() throws Exception {
+    TestNode clinic = program.startNode("clinic");
+    TestNode amina = program.startNode("amina", clinic);
+    amina.deliverNote("clinic", "Weekly report");
+    browser.openApp(clinic, "inbox");
+    browser.waitForText("#inbox-list", "Weekly report");
+    browser.clickElement("#filter-unread");
+
+    amina.sendNote(createUrgentNote("clinic", REFERRAL));
+
+    browser.waitForCount("#urgent-list .note-row", 1);
+    browser.waitForCount(".note-row[href='#inbox/2']", 1);
+  }
+
+  @Test
   void searchAndFiltersCombine() throws Exception {
     TestNode clinic = program.startNode("clinic");
     TestNode amina = program.startNode("amina", clinic);

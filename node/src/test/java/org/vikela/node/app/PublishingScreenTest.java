@@ -56,6 +56,21 @@ class PublishingScreenTest {
   }
 
   @Test
+  void replacementOfATitleThatWasWithdrawnMeanwhileIsRefused() throws Exception {
+    String path = clinic.publishFile("chart.pdf", new byte[77]);
+    browser.openApp(clinic, "library");
+    browser.clickElement(".manage");
+    chooseFile("#title-replace", "chart.pdf");
+    browser.waitForCount("#title-publish", 1);
+    clinic.client().deleteResource(path + "?reason=Wrong+dose");
+
+    browser.clickElement("#title-publish");
+
+    browser.waitForText("#title-error", "withdrawn", "Wrong dose");
+    assertThat(clinic.client().getJson("/v1/files").path("files")).hasSize(1);
+  }
+
+  @Test
   void undismissedImportOutcomeIsShownAgainAfterALock() throws Exception {
     browser.openApp(clinic, "library");
     chooseFile("#library-import", "card.titles");

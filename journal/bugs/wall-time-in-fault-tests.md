@@ -38,7 +38,7 @@ one run's `timeline.csv` they made 45 syncs a second, and spent the time in sync
 thus sealed before the courier reached the replacement. I first suspected that a kill during a contact stalls the courier until a
 timeout, but the lag began before the kill. A single run, beside mostly low-priority work, kept its pace and passed.
 Every test that starts a paced cluster has the annotation `@Paced`. `.ci/run` runs them one at a time, when its other builds have ended, which takes
-about eight minutes longer than four at a time. `core`, which has no timeouts, runs at the lowest priority. No limit, workload or seed changed.
+about eight minutes longer than four at a time. `core`, which has no timeouts, runs at a lower priority. No limit, workload or seed changed.
 
 **Unchanged.** The sleeps in `RestoreTest` and `ReplayFaultIT` are lower bounds, which load cannot break.
 `UnpacedFaultIT` must inject its faults before the 200th note; in one measurement the last came at the 12th.

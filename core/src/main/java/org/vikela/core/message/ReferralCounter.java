@@ -2,8 +2,11 @@ package org.vikela.core.message;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Age;
@@ -117,18 +120,30 @@ final class ReferralCounter {
     int firstMonth = month - ReferralTally.MONTH_COUNT + 1;
     Map<ReferralTally.Key, ReferralCounts> counts = new TreeMap<>(ReferralTally.Key.ORDER);
     int unseenCount = 0;
+    Map<Long, Set<ReferralState>> statesByCorrectionId = new HashMap<>();
     for (long index : indexes) {
       OutboxEntry entry = log.findEntryByIndex(index);
-      if (entry == null
-          || entry.isRecalled()
-          || corrections.findCorrectionId(entry.messageId()) != null) {
+      if (entry == null || entry.isRecalled()) {
+        continue;
+      }
+      Facts facts = statuses.readFacts(entry.index());
+      Set<ReferralState> states =
+          statesByCorrectionId.getOrDefault(entry.messageId(), EnumSet.noneOf(ReferralState.class));
+      StatusFacts.resolveStatus(facts).listValid().stream()
+          .map(ReferralCounter::getCountedState)
+          .forEach(states::add);
+      Long correctionId = corrections.findCorrectionId(entry.messageId());
+      if (correctionId != null) {
+        statesByCorrectionId
+            .computeIfAbsent(correctionId, id -> EnumSet.noneOf(ReferralState.class))
+            .addAll(states);
         continue;
       }
       int sentMonth = Math.min(month, findMonth(entry));
       if (sentMonth >= firstMonth) {
         counts.merge(
             new ReferralTally.Key(sentMonth, entry.incarnation()),
-            countReferral(entry),
+            countReferral(entry, facts, states),
             ReferralCounts::add);
       }
       boolean recent =
@@ -155,10 +170,25 @@ final class ReferralCounter {
     return Months.getMonth(plausible ? entry.savedWallMillis() : impliedMillis);
   }
 
-  private ReferralCounts countReferral(OutboxEntry entry) {
-    Facts facts = statuses.readFacts(entry.index());
-    NoteStatus status = StatusFacts.resolveStatus(facts);
-    boolean delivered = entry.state() == OutboxState.DELIVERED || status.findState() != null;
+  /** A patient who missed the first clinic may have come later, and been sent onward. */
+  private static ReferralState getCountedState(NoteStatus.Statement statement) {
+    return statement.state() == ReferralState.DID_NOT_ARRIVE && statement.statedAtIndex() == null
+        ? ReferralState.SEEN
+        : statement.state();
+  }
+
+  /** Sending a patient onward implies her arrival, unless the hospital states the opposite. */
+  private static boolean hasArrived(Set<ReferralState> states) {
+    return states.contains(ReferralState.ARRIVED)
+        || states.contains(ReferralState.COMPLETED)
+        || (states.contains(ReferralState.SENT_ONWARD)
+            && !states.contains(ReferralState.DID_NOT_ARRIVE));
+  }
+
+  /** {@code states} are the valid ones of {@code entry} and of the notes that it corrects. */
+  private static ReferralCounts countReferral(
+      OutboxEntry entry, Facts facts, Set<ReferralState> states) {
+    boolean delivered = entry.state() == OutboxState.DELIVERED || !states.isEmpty();
     boolean failed = !delivered && entry.state() != OutboxState.SAVED;
     long earliestMicros =
         failed && entry.age().minimumMicros() > SETTLED_MICROS
@@ -176,8 +206,9 @@ final class ReferralCounter {
               case SHOWN_24H_MIN -> latestMicros <= Micros.DAY;
               case SHOWN_24H_MAX -> earliestMicros <= Micros.DAY;
               case DELIVERED -> delivered;
-              case SEEN -> status.hasReached(ReferralState.SEEN);
-              case ARRIVED -> status.hasReached(ReferralState.ARRIVED);
+              case SEEN ->
+                  states.stream().anyMatch(state -> state.compareTo(ReferralState.SEEN) >= 0);
+              case ARRIVED -> hasArrived(states);
               case FAILED -> failed;
             });
   }

@@ -67,6 +67,34 @@ class MonthlyFigureTest {
   }
 
   @Test
+  void aCorrectionKeepsTheArrivalOfItsOriginal() {
+    long id = TestApp.sendNote(worker, nurse, "41 kg", Priority.URGENT);
+    network.runSessions(worker, nurse);
+    setState(nurse, ReferralState.COMPLETED);
+    NoteRequest correction =
+        NoteRequest.of(nurse.getDeviceId(), new byte[1], Priority.URGENT)
+            .withCorrectedIds(List.of(id));
+    worker.call(services -> services.messages().send(correction));
+    network.runSessions(nurse, worker);
+
+    assertThat(listCounted(reportRow(month))).contains("SENT 1", "SEEN 1", "ARRIVED 1");
+  }
+
+  @Test
+  void aPatientWhoWasSentOnwardAndDidNotArriveIsNotCounted() {
+    TestDevice doctor = network.getDevice(2);
+    long id = TestApp.sendNote(worker, nurse, "fever", Priority.URGENT);
+    network.runSessions(worker, nurse);
+    NoteRequest onward = NoteRequest.of(doctor.getDeviceId(), new byte[0], Priority.URGENT);
+    nurse.call(services -> services.messages().getInbox().sendOnward(1, onward, 0, id));
+    network.runSessions(nurse, doctor);
+    setState(doctor, ReferralState.DID_NOT_ARRIVE);
+    network.runSessions(doctor, nurse, worker);
+
+    assertThat(listCounted(reportRow(month))).contains("SEEN 1").doesNotContain("ARRIVED 1");
+  }
+
+  @Test
   void aReferralThatNeverArrivedCountsAndNoOtherNoteDoes() {
     long id = TestApp.sendNote(worker, nurse, "fever", Priority.URGENT);
     TestApp.sendNote(worker, nurse, "stock");
@@ -135,6 +163,11 @@ class MonthlyFigureTest {
     worker.setWallMillis(wallMillis);
 
     assertThat(reportRow(month).getCounts().getCount(Counter.SENT)).isOne();
+  }
+
+  private static void setState(TestDevice device, ReferralState state) {
+    device.call(
+        services -> services.messages().getInbox().setStatus(1, new StatusRequest(state), null));
   }
 
   private MonthlyFigure.Row reportRow(int rowMonth) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,25 @@ class NearlyFullDiskTest {
           .isInstanceOf(StoreFullException.class);
 
       assertThat(store.get(TABLE, encodeKey(ROW_COUNT - 1))).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void erasureThatRewritesALargeValueUsesTheReserve() {
+    FaultyDisk disk = new FaultyDisk(1);
+    try (SqliteStore store = disk.openStore(directory)) {
+      store.keepRepairReserve();
+      commitRows(store, 0, ROW_COUNT);
+      commitRows(store, 0, 1);
+      disk.setUsableBytes(0);
+      List<WriteBatch.Write> writes =
+          List.of(
+              new WriteBatch.Write(TABLE, encodeKey(0), null),
+              new WriteBatch.Write(TABLE, encodeKey(1), new byte[200_000]));
+
+      store.commit(new WriteBatch(writes, List.of(), true, false));
+
+      assertThat(store.get(TABLE, encodeKey(0))).isNull();
     }
   }
 

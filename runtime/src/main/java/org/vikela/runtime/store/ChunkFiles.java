@@ -53,10 +53,18 @@ final class ChunkFiles {
       return;
     }
     DurableFiles.createDirectories(directory);
-    for (Row row : rows) {
-      files.createFile(getPath(row.descriptor().fileId()), row.value());
+    try {
+      for (Row row : rows) {
+        files.createFile(getPath(row.descriptor().fileId()), row.value());
+      }
+      files.syncDirectory(directory);
+    } catch (IOException e) {
+      IOException failure = DiskSpace.classifyFailure(files, directory, e);
+      for (Row row : rows) {
+        deleteFile(row.descriptor().fileId());
+      }
+      throw failure;
     }
-    files.syncDirectory(directory);
   }
 
   boolean hasFile(Descriptor descriptor) {

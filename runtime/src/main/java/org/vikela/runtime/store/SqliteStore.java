@@ -426,13 +426,10 @@ public final class SqliteStore implements Store, AutoCloseable {
     } else {
       space.claimSpace(() -> entries.getLog().allocateSpace(recordBytes + reserveBytes));
     }
-    try {
+    if (usesReserve || requiresErasure) {
+      space.claimReservedSpace(() -> chunkFiles.writeFiles(newFileRows));
+    } else {
       space.claimSpace(() -> chunkFiles.writeFiles(newFileRows));
-    } catch (DiskFullException e) {
-      for (Row row : newFileRows) {
-        chunkFiles.deleteFile(row.descriptor().fileId());
-      }
-      throw e;
     }
     entries.appendRows(rows);
     if (requiresErasure) {

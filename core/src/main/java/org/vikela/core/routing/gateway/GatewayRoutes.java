@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -79,6 +80,12 @@ public final class GatewayRoutes {
     updateTimer = kernel.getTimers().createTimer(this::releaseChanges);
     offlineTimer = kernel.getTimers().createTimer(() -> setOnline(false));
     table.setStallListener(this::updateRoutes);
+    membership.addListener(
+        member -> {
+          if (peersByIndex.containsKey(member.index())) {
+            updateRoutes();
+          }
+        });
   }
 
   /** Runs {@code changeListener} whenever a route changes. */
@@ -242,7 +249,9 @@ public final class GatewayRoutes {
       List<Route> routes = new ArrayList<>();
       if (link != null && link.getOutageMicros() < MAX_OUTAGE_MICROS) {
         boolean stalled = link.isStalled();
-        routes.add(new Route(peerIndex, stalled, peerIndex, session.getPeer().villageIndex(), 1));
+        Member peer =
+            Objects.requireNonNullElse(membership.findMember(peerIndex), session.getPeer());
+        routes.add(new Route(peerIndex, stalled, peerIndex, peer.villageIndex(), 1));
         for (Target target : received.values()) {
           routes.add(
               new Route(

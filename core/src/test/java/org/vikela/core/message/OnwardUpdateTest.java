@@ -19,6 +19,7 @@ import org.vikela.core.message.api.NoteStatus;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.ReferralState;
 import org.vikela.core.message.api.StatusRequest;
+import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -145,6 +146,38 @@ class OnwardUpdateTest extends OnwardFixture {
     network.runSessions(doctor, nurse, doctor);
     assertThat(TestApp.readInbox(doctor).get(0).status().statements())
         .anyMatch(NoteStatus.Statement::delivered);
+  }
+
+  @Test
+  void correctionThatARestoredMemberSendsAgainIsOnlyARepeat() {
+    deliverOnward();
+    MemoryStore backup = nurse.getStore().takeSnapshot();
+    sendCorrection();
+    network.runSessions(worker, nurse, doctor);
+    NoteFixture.restoreAndBoot(nurse, backup);
+
+    network.runSessions(worker, nurse, worker, nurse, doctor, nurse, doctor);
+
+    assertThat(TestApp.readInbox(doctor))
+        .filteredOn(
+            entry -> entry.correctedId() != null && entry.sender().index() == nurse.getIndex())
+        .hasSize(2)
+        .allMatch(entry -> entry.message().correctionId() == null)
+        .filteredOn(entry -> entry.repeatedMessageId() == null)
+        .hasSize(1);
+  }
+
+  @Test
+  void revocationDisputesNoReferralThatANurseHasSentOnward() {
+    deliverOnward();
+    network.runSessions(worker, colleague);
+    authority.revokeDevice(worker);
+    authority.pushRoster(colleague, doctor);
+
+    network.runSessions(doctor, colleague, doctor);
+
+    assertThat(TestApp.readInbox(colleague).get(0).status().listOnwardAddresses()).hasSize(1);
+    assertThat(findWarning(doctor)).isEmpty();
   }
 
   @Test

@@ -226,6 +226,11 @@ record NoteResolver(
                 == addressResolver.applyAsInt(otherDestination));
   }
 
+  /** The order in which one member has sent two onward notes says nothing about their versions. */
+  private boolean isInGraph(InboxRecord note, InboxRecord other) {
+    return isInScope(note, other) && !(OriginLinks.isOnward(note) && OriginLinks.isOnward(other));
+  }
+
   private Verdict judgeDecision(long decision, StreamId stream) {
     if (decision == 0) {
       return isSuspect(stream) ? Verdict.DISPUTED : Verdict.APPLIED;
@@ -245,9 +250,8 @@ record NoteResolver(
    * order that all members share, and the others follow in order of arrival.
    */
   private List<InboxRecord> listRequestGroup(InboxRecord note) {
-    List<InboxRecord> copies = new OriginLinks(this).listCopies(note);
-    if (copies.size() > 1) {
-      return copies;
+    if (OriginLinks.isOnward(note)) {
+      return new OriginLinks(this).listCopies(note);
     }
     List<Long> ids = listRequestIds(note);
     List<InboxRecord> group = findRecords(note, ids.size() < 2 ? List.of() : ids);
@@ -291,11 +295,11 @@ record NoteResolver(
   private Versions resolveVersions(InboxRecord note) {
     VersionGraph possible =
         new VersionGraph(
-            records, note, other -> isInScope(note, other) && judgeNote(other) != Verdict.REJECTED);
+            records, note, other -> isInGraph(note, other) && judgeNote(other) != Verdict.REJECTED);
     VersionGraph applied =
         possible.allOthersMatch(this::isApplied)
             ? possible
-            : new VersionGraph(records, note, other -> isInScope(note, other) && isApplied(other));
+            : new VersionGraph(records, note, other -> isInGraph(note, other) && isApplied(other));
     Long correctionId =
         applied.listLaterNotes().isEmpty() ? null : applied.listLaterNotes().get(0).messageId();
     Long disputedId =
@@ -321,10 +325,9 @@ record NoteResolver(
 
   /** Returns {@code note} and the applied notes with its version, the first one sent first. */
   List<InboxRecord> listCopies(InboxRecord note) {
-    List<InboxRecord> copies = new OriginLinks(this).listCopies(note);
-    return copies.size() > 1
-        ? copies
-        : new VersionGraph(records, note, other -> isInScope(note, other) && isApplied(other))
+    return OriginLinks.isOnward(note)
+        ? new OriginLinks(this).listCopies(note)
+        : new VersionGraph(records, note, other -> isInGraph(note, other) && isApplied(other))
             .listCopies();
   }
 

@@ -103,10 +103,15 @@ public final class OnwardFacts {
       code = Math.max(code, Onward.Kind.CORRECTED.getCode());
     } else if (status.findRetractionId(NoteResolver.Verdict.DISPUTED) != null
         || status.disputedCorrectionId() != null
-        || status.ownVerdict() == NoteResolver.Verdict.DISPUTED) {
+        || (status.ownVerdict() == NoteResolver.Verdict.DISPUTED && !wasRequested(referralId))) {
       code = Math.max(code, Onward.Kind.DISPUTED.getCode());
     }
     return Onward.Kind.findByCode(code);
+  }
+
+  /** A member who knows a request only from its grant lacks the fact that the referral was read. */
+  private boolean wasRequested(long referralId) {
+    return listNotes(referralId).stream().anyMatch(note -> !note.round.automatic());
   }
 
   /** Returns the note that retracts the referral. */

@@ -48,6 +48,10 @@ record OriginLinks(NoteResolver resolver) {
             Onward.Round.decode(facts.getVersion(Fact.ORIGIN_VERSION, keys.get(0)) - 1));
   }
 
+  static boolean isOnward(InboxRecord note) {
+    return !note.facts().listSubjects(Fact.ORIGIN_VERSION).isEmpty();
+  }
+
   static boolean isReplacement(Onward.Version successor, Onward.Version predecessor) {
     boolean later = successor.earlierKeys().contains(predecessor.key());
     boolean earlier = predecessor.earlierKeys().contains(successor.key());

@@ -46,6 +46,23 @@ class LaptopConflictTest {
   }
 
   @Test
+  void membersCopyTheReferralsOfBothHandsetsOfAConcurrentReplacement() {
+    laptop.copyLaptop("copy").replaceHandset(worker);
+    long firstId = TestAttachments.sendReferral(worker, "ward");
+    network.runSessions(worker, nurse);
+    headquarters.setSettings(new ProgramSettings(1_000_000));
+    laptop.replaceHandset(worker);
+    long secondId = TestAttachments.sendReferral(worker, "ward");
+    network.runSessions(worker, colleague);
+
+    network.runSessions(nurse, colleague, nurse, colleague);
+
+    for (TestDevice member : List.of(nurse, colleague)) {
+      assertThat(TestApp.readInbox(member)).map(InboxEntry::messageId).containsExactlyInAnyOrder(firstId, secondId);
+    }
+  }
+
+  @Test
   void withdrawalThatStopsAnotherLaptopsHandsetIsAConflictUntilRepeated() {
     TestAuthority copy = laptop.copyLaptop("copy");
     copy.enrollReplacement(worker);

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
@@ -58,7 +59,9 @@ class LaptopConflictTest {
     network.runSessions(nurse, colleague, nurse, colleague);
 
     for (TestDevice member : List.of(nurse, colleague)) {
-      assertThat(TestApp.readInbox(member)).map(InboxEntry::messageId).containsExactlyInAnyOrder(firstId, secondId);
+      assertThat(TestApp.readInbox(member))
+          .map(InboxEntry::messageId)
+          .containsExactlyInAnyOrder(firstId, secondId);
     }
   }
 
@@ -141,6 +144,21 @@ class LaptopConflictTest {
     TestAttachments.sendReferral(mercy, "ward");
     network.runFor(Micros.HOUR);
     assertThat(TestApp.readInbox(nurse)).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(message = "handset is stopped")
+  void handsetThatHeadquartersKeepsLearnsItFromAHub() {
+    laptop.setHubs(nurse);
+    laptop.delegateLaptop("team", "").revokeDevice(worker, nurse);
+    network.runSessions(nurse, worker);
+    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
+    laptop.mergeWith(nurse);
+
+    network.getInternet().connect(worker);
+    network.runFor(2 * Micros.DAY);
+
+    assertThat(isWithdrawn(worker)).as("handset is stopped").isFalse();
   }
 
   private static boolean isWithdrawn(TestDevice device) {

@@ -121,6 +121,29 @@ class SharedIndexTest {
   }
 
   @Test
+  @ExpectedToFail(message = "referrals of the colleague")
+  void membersCopyEachOthersReferralsFromBeforeTheRepair() {
+    List<String> memberIds = List.of(hospital.getDeviceId(), clinic.getDeviceId());
+    first.getAuthority().createFacility(createEnrolment("ward"), memberIds);
+    second.getAuthority().createFacility(createEnrolment("ward"), memberIds);
+    first.pushRoster(amina, hospital);
+    second.pushRoster(juma, clinic);
+    TestAttachments.sendReferral(amina, "ward");
+    TestAttachments.sendReferral(juma, "ward");
+    network.runSessions(amina, hospital);
+    network.runSessions(juma, clinic);
+    assertThat(listSenders(hospital)).containsExactly("amina");
+    assertThat(listSenders(clinic)).containsExactly("juma");
+
+    repairRoster();
+    network.runSessions(hospital, clinic, hospital);
+
+    assertThat(listSenders(hospital))
+        .as("referrals of the colleague")
+        .containsExactly("amina", "juma");
+  }
+
+  @Test
   void onlyTheHandsetThatHadAFacilitysKeyStaysItsMember() {
     first
         .getAuthority()

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestEnrolment;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.enrol.EnrolmentClient;
@@ -85,6 +86,26 @@ class InvitationMergeTest {
 
     assertThat(readRoster().findMember("ruth").villageIndex())
         .isEqualTo(readRoster().findMember("amina").villageIndex());
+  }
+
+  @Test
+  @ExpectedToFail(message = "village of the new worker")
+  void codeThatArrivesFromACopyFollowsAnEarlierRenaming() throws IOException {
+    String symbols = EnrolmentCode.generateCode(new SecureRandom()).symbols();
+    Invitation other =
+        new Invitation(
+            symbols, RUTH.withVillage("Kisian"), 0, false, List.of(), Long.MAX_VALUE, false);
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      directory.renameVillage("Kisian", "Kisiani");
+      new InvitationStore(directory.getPath())
+          .mergeSet(InvitationSet.EMPTY.applyEdits(List.of(), List.of(other)), true);
+    }
+
+    enrollDevice(new EnrolmentCode(symbols, laptop.getAddress()));
+
+    assertThat(readRoster().findMember("ruth").enrolment().village())
+        .as("village of the new worker")
+        .isEqualTo("Kisiani");
   }
 
   @Test

@@ -101,7 +101,8 @@ public record OnwardGrant(
                 handset,
                 header.stream().destination(),
                 FacilityFields.readFrom(header).keyGeneration())
-        && membership.getKeys(handset).verify(SIGNATURE_PURPOSE, encodeSignedFields(), signature);
+        && membership.verifyHandset(
+            handset, keys -> keys.verify(SIGNATURE_PURPOSE, encodeSignedFields(), signature));
   }
 
   private byte[] encodeSignedFields() {

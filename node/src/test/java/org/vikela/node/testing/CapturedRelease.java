@@ -88,7 +88,14 @@ public record CapturedRelease(String version) {
         if (path.equals(INBOX_PATH) && version.startsWith("0.")) {
           removeVerdictsByDate(answer.getValue().get("entries"));
         }
-        addDifferences(path, answer.getValue(), node.client().getJson(path), differences);
+        JsonNode actual = node.client().getJson(path);
+        if (path.equals("/v1/alerts")) {
+          // No earlier release gave notice of a suspended title.
+          actual
+              .withArrayProperty("alerts")
+              .removeIf(alert -> alert.path("suspended").asBoolean() && alert.has("sha256"));
+        }
+        addDifferences(path, answer.getValue(), actual, differences);
       }
     }
     assertThat(differences).as("%s of release %s", device, version).isEmpty();

@@ -17,7 +17,7 @@ import org.vikela.core.wire.ByteReader;
  */
 public final class OverturnedDecisions {
   /** By message id: an empty row. */
-  private static final Table TABLE = new Table(110, "overturned_decision");
+  private static final Table TABLE = new Table(1089, "overturned_decision");
 
   private final Transaction transaction;
   private final RecordTable records;

@@ -1287,7 +1287,7 @@ paths:
       responses:
         "200":
           description: The data in base64, which is empty if there are none
-          content: {application/json: {schema: {type: object, required: [digest, data], properties: {digest: {type: string}, data: {type: string}}}}}
+          content: {application/json: {schema: {type: object, required: [digest, data], properties: {digest: {type: string}, current: {type: boolean}, data: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: replaceInvitations

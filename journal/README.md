@@ -38,6 +38,7 @@ the [manual](../README.md#manual) describes today's. [`bugs/`](bugs) has the cau
 - [A reused idempotency key](idempotency.md)
 - [Receipts](receipts.md)
 - [Receipts name their holder](receipt-holders.md)
+- [Receipts list what their disk has](receipt-coverage.md)
 - [Facts replace the arrival forecast](receipt-delays.md)
 - [The arrival forecast](arrival-forecast.md)
 - [Attachments](attachments.md)

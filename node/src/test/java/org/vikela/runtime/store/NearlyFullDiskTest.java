@@ -12,9 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
+import org.vikela.core.testing.ExpectedToFail;
 
 class NearlyFullDiskTest {
   private static final Table TABLE = Table.ofId(100);
@@ -59,6 +61,33 @@ class NearlyFullDiskTest {
       store.commit(new WriteBatch(writes, List.of(), true, false));
 
       assertThat(store.get(TABLE, encodeKey(0))).isNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(message = "free bytes after the deletions")
+  void erasingTwoFifthsOfAFullStoreMakesRoomForANote() {
+    FaultyDisk disk = new FaultyDisk(1);
+    try (SqliteStore store = disk.openStore(directory)) {
+      commitRows(store, 0, ROW_COUNT);
+      store.checkpointLog();
+      store.commit(
+          new WriteBatch(
+              List.of(new WriteBatch.Write(TABLE, encodeKey(0), null)), List.of(), true, false));
+      disk.setUsableBytes(0);
+
+      for (int index = 1; index < ROW_COUNT * 2 / 5; index++) {
+        store.commit(
+            new WriteBatch(
+                List.of(new WriteBatch.Write(TABLE, encodeKey(index), null)),
+                List.of(),
+                true,
+                false));
+      }
+
+      assertThat(store.getFreeBytes())
+          .as("free bytes after the deletions")
+          .isGreaterThan(NoteIntake.INBOX_RESERVE_BYTES);
     }
   }
 

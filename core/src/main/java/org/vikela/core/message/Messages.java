@@ -122,7 +122,9 @@ public final class Messages {
             new ReceivedOnwardNotes(kernel.getTransaction(), membership, inboxLog));
     // This follows the listener of ReceivedOnwardNotes, whose facts it reads.
     inboxLog.addAppendListener(relay.statusSender()::announceOnwardNote);
-    replyAddresses = new ReplyAddresses(membership, inboxLog, outboxLog, onwardParties);
+    replyAddresses =
+        new ReplyAddresses(
+            membership, inboxLog, outboxLog, relay.shared().replies(), onwardParties);
     onward = new OnwardReferrals(membership, relay, this);
     onwardUpdater = new OnwardUpdater(kernel, membership, relay, this);
     conversations =
@@ -197,7 +199,7 @@ public final class Messages {
     OutboxEntry entry =
         relay.outbox().send(completed, extensionMicros, rootFinder, answeredMarks::isCorrespondent);
     if (entry.index() > previousEntryCount) {
-      corrections.addNote(entry.messageId(), completed.correctedIds());
+      corrections.addNote(entry.messageId(), completed);
     }
     NoteContent content = outboxLog.findContent(entry.messageId());
     if (content != null && content.inReplyTo() != null) {

@@ -5,29 +5,45 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.MemberReply;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRef;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.outbox.OutboxLog;
+import org.vikela.core.message.relay.SharedReplies;
 
 /** Finds the facility that should get the answer to a received note, in place of its sender. */
 record ReplyAddresses(
-    Membership membership, InboxLog inbox, OutboxLog outbox, OnwardParties onwardParties) {
+    Membership membership,
+    InboxLog inbox,
+    OutboxLog outbox,
+    SharedReplies replies,
+    OnwardParties onwardParties) {
   /** Bounds the inbox notes that one call reads. */
   private static final int MAX_FOLLOW_UP_DEPTH = 8;
 
   /**
-   * Returns the facility to which this device sent the note that {@code entry} answers, directly or
-   * through other received notes, or the sender's facility in the conversation of an onward note.
+   * Returns the facility to which this device or a colleague sent the note that {@code entry}
+   * answers, directly or through other received notes, or the sender's facility in the conversation
+   * of an onward note.
    */
   @Nullable Member findFacility(InboxEntry entry) {
     if (entry.message() == null) {
       return null;
     }
     NoteContent content = entry.message().content();
-    OutboxEntry answered = findAnsweredNote(content, 0);
+    Long answeredId = findAnsweredId(content, 0);
+    OutboxEntry answered = answeredId == null ? null : outbox.findEntry(answeredId);
+    MemberReply copied = answeredId == null ? null : replies.findReply(answeredId);
     int sender = entry.sender().index();
+    if (copied != null
+        && copied.destination().isFacility()
+        && !copied.destination().revoked()
+        && copied.destination().index() != entry.destination().index()
+        && membership.isRecipient(sender, copied.destination().index())) {
+      return copied.destination();
+    }
     // A member whose addition this roster lacks is in no facility, and a hospital's is in another.
     return answered != null
             && answered.destination().isFacility()
@@ -42,16 +58,21 @@ record ReplyAddresses(
         : onwardParties.findFacility(entry, content);
   }
 
-  /** Returns the nearest sent note that {@code reply} follows, or else its conversation's first. */
-  private @Nullable OutboxEntry findAnsweredNote(NoteContent reply, int depth) {
+  /**
+   * Returns the nearest note of this device or a colleague that {@code reply} follows, or else its
+   * conversation's first.
+   */
+  private @Nullable Long findAnsweredId(NoteContent reply, int depth) {
     Long answeredId = reply.inReplyTo();
-    OutboxEntry sent = answeredId == null ? null : outbox.findEntry(answeredId);
-    if (answeredId == null || sent != null) {
-      return sent;
+    if (answeredId == null || outbox.findEntry(answeredId) != null) {
+      return answeredId;
     }
     InboxEntry received = depth < MAX_FOLLOW_UP_DEPTH ? inbox.findEntryById(answeredId) : null;
-    return received != null && received.message() != null
-        ? findAnsweredNote(received.message().content(), depth + 1)
-        : outbox.findEntry(Objects.requireNonNullElse(reply.rootId(), answeredId));
+    if (received != null && received.message() != null) {
+      return findAnsweredId(received.message().content(), depth + 1);
+    }
+    return replies.findReply(answeredId) != null
+        ? answeredId
+        : Objects.requireNonNullElse(reply.rootId(), answeredId);
   }
 }

@@ -35,11 +35,15 @@ import org.vikela.core.wire.FieldWriter;
  * has none costs no row.
  */
 public final class SentCorrections {
-  /** Message id: the notes that it corrects, and the notes that correct it, oldest first. */
+  /**
+   * Message id: the notes that it corrects, and the notes that correct it, oldest first, and the
+   * note that it resends.
+   */
   public static final Table TABLE = new Table(1050, "sent_correction");
 
   private static final int CORRECTED_TAG = 1;
   private static final int CORRECTION_TAG = 2;
+  private static final int RESENT_TAG = 3;
 
   private final Transaction transaction;
   private final Membership membership;
@@ -123,13 +127,13 @@ public final class SentCorrections {
     Long resendOf = request.resendOf();
     List<Long> correctedIds = request.correctedIds();
     if (firstAnswer != null) {
-      if (!readIds(firstAnswer.messageId(), CORRECTED_TAG).containsAll(correctedIds)) {
+      if (!hasSameReference(request, firstAnswer.messageId())) {
         throw new RequestRejectedException(
             Reason.CONFLICT,
             "idempotency_conflict",
             "Idempotency-Key was used for message "
                 + MessageIds.format(firstAnswer.messageId())
-                + ", which has another value of corrects; this request saved nothing");
+                + ", which has another value of corrects or resend_of; this request saved nothing");
       }
       return request;
     } else if (resendOf == null) {
@@ -152,16 +156,16 @@ public final class SentCorrections {
     return request.withCorrectedIds(addResendIds(readIds(resendOf, CORRECTED_TAG)));
   }
 
-  /** Records that the new note {@code messageId} replaces {@code correctedIds}. */
-  void addNote(long messageId, List<Long> correctedIds) {
-    if (!correctedIds.isEmpty()) {
-      writeRow(messageId, correctedIds, List.of());
+  /** Records the links of the new note {@code messageId}, which {@code request} has saved. */
+  void addNote(long messageId, NoteRequest request) {
+    Long resendOf = request.resendOf();
+    if (resendOf != null) {
+      appendIds(messageId, RESENT_TAG, List.of(resendOf));
     }
-    for (long correctedId : correctedIds) {
-      List<Long> correctionIds = new ArrayList<>(readIds(correctedId, CORRECTION_TAG));
-      correctionIds.add(messageId);
-      writeRow(correctedId, readIds(correctedId, CORRECTED_TAG), correctionIds);
+    if (!request.correctedIds().isEmpty()) {
+      appendIds(messageId, CORRECTED_TAG, request.correctedIds());
     }
+    request.correctedIds().forEach(id -> appendIds(id, CORRECTION_TAG, List.of(messageId)));
   }
 
   /**
@@ -245,6 +249,17 @@ public final class SentCorrections {
     return note.state() != OutboxState.CANCELLED && note.state() != OutboxState.UNDELIVERABLE;
   }
 
+  /** The outbox checks a {@code resend_of} that a repeated request states. */
+  private boolean hasSameReference(NoteRequest repeated, long firstId) {
+    List<Long> correctedIds = repeated.correctedIds();
+    return repeated.resendOf() != null
+        ? correctedIds.isEmpty()
+        : readIds(firstId, RESENT_TAG).isEmpty()
+            && readIds(firstId, CORRECTED_TAG).stream()
+                .findFirst()
+                .equals(correctedIds.stream().findFirst());
+  }
+
   /** An original may have been sent again while its correction was cancelled. */
   private List<Long> addResendIds(List<Long> originalIds) {
     List<Long> ids = new ArrayList<>(originalIds);
@@ -267,10 +282,14 @@ public final class SentCorrections {
     return row == null ? List.of() : new FieldReader(row).listLongs(tag);
   }
 
-  private void writeRow(long messageId, List<Long> correctedIds, List<Long> correctionIds) {
+  private void appendIds(long messageId, int tag, List<Long> ids) {
     FieldWriter row = new FieldWriter();
-    correctedIds.forEach(id -> row.writeLong(CORRECTED_TAG, id));
-    correctionIds.forEach(id -> row.writeLong(CORRECTION_TAG, id));
+    for (int storedTag : List.of(CORRECTED_TAG, CORRECTION_TAG, RESENT_TAG)) {
+      readIds(messageId, storedTag).forEach(id -> row.writeLong(storedTag, id));
+      if (storedTag == tag) {
+        ids.forEach(id -> row.writeLong(tag, id));
+      }
+    }
     transaction.put(TABLE, MessageTables.encodeKey(messageId), row.toByteArray());
   }
 }

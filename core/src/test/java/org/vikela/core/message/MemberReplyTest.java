@@ -204,6 +204,50 @@ class MemberReplyTest extends FacilityFixture {
   }
 
   @Test
+  void answerToAColleaguesReplyNamesTheFacilityThatSheWroteTo() {
+    Member hospital = authority.createFacility("hospital", newNurse);
+    authority.pushRoster(dayNurse, nightNurse);
+    long questionId = sendReply(dayNurse, "hospital", referralId, List.of());
+    network.runSessions(nightNurse, dayNurse, newNurse);
+    sendReply(newNurse, CLINIC, questionId, List.of());
+    network.runSessions(newNurse, nightNurse);
+
+    InboxEntry answer = TestApp.readInbox(nightNurse).get(1);
+    assertThat(
+            nightNurse.<@Nullable Member>read(
+                services -> services.messages().findReplyFacility(answer)))
+        .isEqualTo(hospital);
+  }
+
+  @Test
+  void memberOfTwoFacilitiesSharesAPhotoThatSheHasFromTheOtherOnesCopy() {
+    authority.createFacility("hospital", newNurse, nightNurse);
+    authority.pushRoster(dayNurse, nightNurse);
+    long questionId = sendReply(dayNurse, "hospital", referralId, List.of());
+    network.runSessions(dayNurse, newNurse);
+    NoteRequest request =
+        new NoteRequest(CLINIC, "answer".getBytes(UTF_8), Priority.ROUTINE, Micros.HOUR, "", null)
+            .withReferences(questionId, null)
+            .withAttachments(List.of(PHOTO));
+    long answerId = newNurse.call(services -> services.messages().send(request)).messageId();
+    network.getRadio().setBaseBytesPerSecond(1_000);
+    network.getRadio().openLink(newNurse, nightNurse);
+    for (int seconds = 0; seconds < 60 && !readEntries(nightNurse).contains("answer"); seconds++) {
+      network.runFor(Micros.SECOND);
+    }
+    network.getRadio().endContact(newNurse, nightNurse);
+    network.getRadio().setBaseBytesPerSecond(1_000_000);
+    network.runFor(Micros.DAY);
+
+    network.runSessions(newNurse, nightNurse, dayNurse, nightNurse);
+
+    assertThat(
+            TestAttachments.readContent(
+                dayNurse, new AttachmentId(newNurse.getIndex(), answerId, 0)))
+        .isEqualTo(PHOTO.getContent());
+  }
+
+  @Test
   void followUpAndRetractionOfAReplyNameTheFacility() {
     long replyId = sendReply(referralId);
     sendReply(replyId);
@@ -330,10 +374,15 @@ class MemberReplyTest extends FacilityFixture {
   }
 
   private long sendReply(TestDevice member, long answeredId) {
+    return sendReply(member, worker.getDeviceId(), answeredId, List.of(PHOTO));
+  }
+
+  private static long sendReply(
+      TestDevice member, String destination, long answeredId, List<Attachment> files) {
     NoteRequest request =
-        NoteRequest.of(worker.getDeviceId(), TEXT.getBytes(UTF_8), Priority.URGENT)
+        NoteRequest.of(destination, TEXT.getBytes(UTF_8), Priority.URGENT)
             .withReferences(answeredId, null)
-            .withAttachments(List.of(PHOTO));
+            .withAttachments(files);
     return member.call(services -> services.messages().send(request)).messageId();
   }
 

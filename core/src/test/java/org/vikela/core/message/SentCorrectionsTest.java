@@ -78,6 +78,11 @@ class SentCorrectionsTest extends NoteFixture {
     assertThat(saveCorrection("correction", originalId)).isEqualTo(correctionId);
     assertThatThrownBy(() -> saveCorrection("correction", otherId))
         .hasMessageContaining("Idempotency-Key");
+    assertThatThrownBy(() -> saveNote(createRequest("correction")))
+        .hasMessageContaining("Idempotency-Key");
+    saveNote(createRequest("resend").withReferences(null, otherId));
+    assertThatThrownBy(() -> saveNote(createRequest("resend")))
+        .hasMessageContaining("Idempotency-Key");
     assertThatThrownBy(() -> saveCorrection("unknown", 7)).hasMessageContaining("outbox");
   }
 

@@ -71,6 +71,17 @@ class SubmittedFilesTest {
   }
 
   @Test
+  void searchFindsTheNameOfAFileOfALaterRequest() throws Exception {
+    submitParts(
+        createPart("a.jpg", "image/jpeg", "A") + createPart("*isIncomplete*", "text/plain", "yes"));
+    submitParts(createPart("xray.jpg", "image/jpeg", "B"));
+
+    clinic.waitForValue("/v1/inbox/1", "/attachments/1/state", "complete");
+    assertThat(clinic.client().getJson("/v1/inbox/search?q=xray").path("entries")).hasSize(1);
+    assertThat(amina.client().getJson("/v1/messages?q=xray").path("messages")).hasSize(1);
+  }
+
+  @Test
   void resendBetweenTwoRequestsHasTheFilesOfBoth() throws Exception {
     clinic.stopNode();
     submitParts(

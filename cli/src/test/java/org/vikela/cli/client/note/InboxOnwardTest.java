@@ -44,7 +44,8 @@ class InboxOnwardTest {
             "Diazepam given");
     assertThat(runInbox("clinic")).containsPattern("Status: sent_onward .*; to juma");
     assertThat(readExport("juma", "inbox.json")).contains("\"onward\"", "\"origin\"");
-    assertThat(readExport("juma", "inbox.csv")).contains("origin_sender_name", "origin_warning");
+    assertThat(readExport("juma", "inbox.csv"))
+        .contains("origin_sender_name", "origin_warning", "repeat_of", "disputed_correction");
     assertThat(readExport("clinic", "outbox.json")).contains("\"onward\"", "\"origin\"");
   }
 

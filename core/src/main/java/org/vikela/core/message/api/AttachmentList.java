@@ -2,6 +2,7 @@ package org.vikela.core.message.api;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The attachments of one note, in their order.
@@ -23,4 +24,13 @@ public record AttachmentList(List<Item> items, boolean pending) {
       AttachmentState state,
       int transferredBytes,
       boolean readable) {}
+
+  public List<String> listNames() {
+    return items.stream().map(item -> item.descriptor().name()).collect(Collectors.toList());
+  }
+
+  /** Returns whether the sender has announced an attachment whose name is not listed yet. */
+  public boolean expectsMore() {
+    return pending && !items.isEmpty() && items.get(items.size() - 1).descriptor().hasSuccessor();
+  }
 }

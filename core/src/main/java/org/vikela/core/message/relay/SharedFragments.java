@@ -273,6 +273,14 @@ final class SharedFragments implements SharedItems {
         fragments.importFragment(sender, facility, summary.isOfSharedCopy(), fragment);
     if (fragmentKey != null) {
       recordFragment(facility, fragmentKey, summary.receipt, true);
+      if (summary.isOfSharedCopy()) {
+        // The reply itself may be addressed to another facility of this member.
+        membership.listFacilities(membership.getSelf().index()).stream()
+            .filter(
+                other ->
+                    other.index() != facility && fragments.isStoredFor(other.index(), fragmentKey))
+            .forEach(other -> recordFragment(other.index(), fragmentKey, summary.receipt, true));
+      }
       // If the other member has all of it, a second receipt follows instead.
       if (!(isFromMember && summary.complete) && summary.receipt.length > 0) {
         confirmIfWhole(facility, fragmentKey, summary.receipt);

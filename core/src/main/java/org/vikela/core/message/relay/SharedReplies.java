@@ -21,6 +21,7 @@ import org.vikela.core.message.attachment.ReceivedAttachments;
 import org.vikela.core.message.facility.ChangeLog;
 import org.vikela.core.message.facility.Feed;
 import org.vikela.core.message.facility.SharedItems;
+import org.vikela.core.message.inbox.AppendedNote;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.StreamId;
@@ -64,6 +65,7 @@ public final class SharedReplies implements SharedItems {
     rows.repairDamage();
     inbox.addDeletionListener(this::eraseReplies);
     inbox.addDeletionListener(this::eraseLocalCopy);
+    inbox.addAppendListener(this::shareCopiedFragments);
     outbox.addStateListener(this::mergeState);
   }
 
@@ -85,7 +87,7 @@ public final class SharedReplies implements SharedItems {
     }
     ReplyCopy reply = ReplyCopy.signReply(membership, note, sent, content);
     saveReply(reply.withStoredMicros(clock.getAgeMicros()));
-    shareFragments(reply, content);
+    shareFragments(reply, reply.facility(), content);
   }
 
   /**
@@ -115,14 +117,27 @@ public final class SharedReplies implements SharedItems {
             : entry.destination().isFacility());
   }
 
+  /** A member of two facilities may have a note's fragments from the other one's copy of it. */
+  private void shareCopiedFragments(AppendedNote note) {
+    int destination = note.stream().destination();
+    ReplyCopy reply =
+        note.content().attachments().isEmpty() ? null : rows.findReply(note.messageId());
+    if (reply != null
+        && reply.sender() == note.stream().sender()
+        && reply.sender() != membership.getSelf().index()
+        && !membership.getOwnIndexes().contains(destination)) {
+      shareFragments(reply, destination, note.content());
+    }
+  }
+
   /**
    * Offers the fragments that this device has as the sender or the destination of {@code reply}.
    */
-  private void shareFragments(ReplyCopy reply, NoteContent content) {
+  private void shareFragments(ReplyCopy reply, int facility, NoteContent content) {
     for (byte[] key :
         ReceivedAttachments.listKeys(reply.sender(), reply.messageId(), content.attachments())) {
       if (fragments.exportFragment(key) != null) {
-        changeLog.appendChange(new Feed(reply.facility(), FRAGMENT_CODE), key);
+        changeLog.appendChange(new Feed(facility, FRAGMENT_CODE), key);
       }
     }
   }
@@ -216,7 +231,7 @@ public final class SharedReplies implements SharedItems {
           content.attachments(),
           Priority.ROUTINE.getDefaultTtlMicros());
       saveReply(reply.withStoredMicros(clock.getAgeMicros()));
-      shareFragments(reply, content);
+      shareFragments(reply, facility, content);
     }
     return signer != null;
   }

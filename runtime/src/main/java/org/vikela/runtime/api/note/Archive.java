@@ -53,7 +53,7 @@ final class Archive {
       "index,kind,received_at,sent_at,priority,sender,sender_name,sender_village,destination,"
           + "message_id,in_reply_to,read,answered,forwarded,accepted_as,"
           + COMMON_FIELDS
-          + ",disputed_by,rejected,missing_correction,origin/sender_name,origin_warning";
+          + ",disputed_by,rejected,missing_correction,origin/sender_name,origin_warning,repeat_of,disputed_correction";
 
   private static final String OUTBOX_FIELDS =
       "index,state,saved_at,priority,destination,destination_name,message_id,in_reply_to,"

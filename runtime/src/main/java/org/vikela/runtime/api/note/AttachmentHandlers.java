@@ -3,14 +3,19 @@ package org.vikela.runtime.api.note;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.message.api.AttachmentId;
 import org.vikela.core.message.api.AttachmentList;
+import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.runtime.content.ContentTypes;
 import org.vikela.runtime.http.HttpException;
@@ -88,5 +93,11 @@ final class AttachmentHandlers {
 
   private static String getContentPath(String attachmentId) {
     return "/v1/attachments/" + attachmentId + "/content";
+  }
+
+  /** Returns the attachments of each of {@code entries}, by its index. */
+  static Map<Long, AttachmentList> listReceived(List<InboxEntry> entries, Messages messages) {
+    return entries.stream()
+        .collect(Collectors.toMap(InboxEntry::index, messages.getAttachments()::listReceived));
   }
 }

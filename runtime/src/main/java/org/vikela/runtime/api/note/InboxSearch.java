@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
+import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.InboxCounts;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.InboxFilter;
@@ -112,8 +114,19 @@ final class InboxSearch {
     do {
       InboxFilter.Batch batch = readBatch(position, text.isEmpty() ? remaining : Long.MAX_VALUE);
       List<InboxEntry> matches = new ArrayList<>();
+      Map<Long, AttachmentList> files =
+          text.isEmpty() || batch.entries().isEmpty()
+              ? Map.of()
+              : request
+                  .getDevice()
+                  .query(
+                      services ->
+                          AttachmentHandlers.listReceived(batch.entries(), services.messages()));
       for (InboxEntry entry : batch.entries()) {
-        if (scope == Scope.PATIENT ? text.matchesPatient(entry) : text.matchesEntry(entry)) {
+        if (scope == Scope.PATIENT
+            ? text.matchesPatient(entry)
+            : text.matchesEntry(
+                entry, files.getOrDefault(entry.index(), AttachmentList.EMPTY).listNames())) {
           if (remaining-- == 0) {
             writeMatches(json, matches);
             return entry.index() + 1;

@@ -2,6 +2,7 @@ package org.vikela.runtime.api.note;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.vikela.core.message.api.InboxEntry;
@@ -24,13 +25,14 @@ final class NoteTerms {
   private NoteTerms() {}
 
   /** Covers all that {@link TextQuery} matches, except the sender and the labels of choices. */
-  static Set<String> listTerms(InboxEntry.Message message, Tokenizer tokenizer) {
+  static Set<String> listTerms(
+      InboxEntry.Message message, List<String> fileNames, Tokenizer tokenizer) {
     NoteContent content = message.content();
     Optional<String> values = AnswerReader.readRawValues(content);
     StringBuilder text =
         new StringBuilder(values.orElseGet(() -> new String(content.body(), UTF_8)));
     text.append(' ').append(content.author());
-    content.attachments().forEach(attachment -> text.append(' ').append(attachment.name()));
+    fileNames.forEach(name -> text.append(' ').append(name));
     Set<String> terms = SearchTerm.listIndexTerms(tokenizer.tokenizeText(text.toString()));
     terms.add(encodeId(message.messageId()));
     if (values.isPresent()) {

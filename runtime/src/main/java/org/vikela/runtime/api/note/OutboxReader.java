@@ -26,7 +26,8 @@ final class OutboxReader implements LogListing.BatchReader {
   /** The notes of the last batch, whose text is matched outside the device's call. */
   private final Map<Long, SearchedNote> searchedNotes = new HashMap<>();
 
-  private record SearchedNote(OutboxEntry entry, @Nullable NoteContent content) {}
+  private record SearchedNote(
+      OutboxEntry entry, @Nullable NoteContent content, List<String> fileNames) {}
 
   OutboxReader(Request request) {
     this.request = request;
@@ -47,7 +48,17 @@ final class OutboxReader implements LogListing.BatchReader {
         if (!text.isEmpty()) {
           NoteContent content =
               messages.getLock().isLocked() ? null : messages.findOutboxContent(entry.messageId());
-          searchedNotes.put(entry.index(), new SearchedNote(entry, content));
+          searchedNotes.put(
+              entry.index(),
+              new SearchedNote(
+                  entry,
+                  content,
+                  content == null
+                      ? List.of()
+                      : messages
+                          .getAttachments()
+                          .listSent(entry.messageId(), content)
+                          .listNames()));
         }
       }
     }
@@ -58,7 +69,8 @@ final class OutboxReader implements LogListing.BatchReader {
   public Optional<ObjectNode> completeEntry(ObjectNode row) {
     SearchedNote note = searchedNotes.remove(row.path("index").asLong());
     return note == null
-            || text.matchesNote(note.entry.destination(), note.entry.messageId(), note.content)
+            || text.matchesNote(
+                note.entry.destination(), note.entry.messageId(), note.content, note.fileNames)
         ? Optional.of(row)
         : Optional.empty();
   }

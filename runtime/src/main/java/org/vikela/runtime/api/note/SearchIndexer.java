@@ -1,8 +1,11 @@
 package org.vikela.runtime.api.note;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.vikela.core.message.api.AttachmentList;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.TermPage;
 import org.vikela.runtime.driver.ChangeSignal;
@@ -82,12 +85,20 @@ public final class SearchIndexer implements AutoCloseable {
     long pageStart = pageIndex * TermPage.ENTRY_COUNT;
     for (int offset = 0; offset < TermPage.ENTRY_COUNT; offset += NOTES_PER_CALL) {
       long afterIndex = pageStart + offset;
-      for (InboxEntry entry :
-          device.query(services -> services.messages().readInbox(afterIndex, NOTES_PER_CALL))) {
+      List<InboxEntry> entries =
+          device.query(services -> services.messages().readInbox(afterIndex, NOTES_PER_CALL));
+      Map<Long, AttachmentList> filesByIndex =
+          device.query(services -> AttachmentHandlers.listReceived(entries, services.messages()));
+      for (InboxEntry entry : entries) {
         InboxEntry.Message message = entry.message();
-        if (message != null && entry.index() <= afterIndex + NOTES_PER_CALL) {
+        AttachmentList files = filesByIndex.getOrDefault(entry.index(), AttachmentList.EMPTY);
+        // An entry without terms is read by every search.
+        if (message != null
+            && entry.index() <= afterIndex + NOTES_PER_CALL
+            && !files.expectsMore()) {
           builder.addEntry(
-              (int) (entry.index() - pageStart - 1), NoteTerms.listTerms(message, tokenizer));
+              (int) (entry.index() - pageStart - 1),
+              NoteTerms.listTerms(message, files.listNames(), tokenizer));
         }
       }
     }

@@ -118,11 +118,11 @@ final class TextQuery {
     };
   }
 
-  boolean matchesEntry(InboxEntry entry) {
+  boolean matchesEntry(InboxEntry entry, List<String> fileNames) {
     InboxEntry.Message message = entry.message();
     return message == null
-        ? matchesNote(entry.sender(), 0, null)
-        : matchesNote(entry.sender(), message.messageId(), message.content());
+        ? matchesNote(entry.sender(), 0, null, fileNames)
+        : matchesNote(entry.sender(), message.messageId(), message.content(), fileNames);
   }
 
   /** Returns whether {@code entry} is a submission whose patient has every term. */
@@ -140,14 +140,15 @@ final class TextQuery {
   }
 
   /** {@code party} is the sender of a received note, or the destination of a sent one. */
-  boolean matchesNote(Member party, long messageId, @Nullable NoteContent content) {
+  boolean matchesNote(
+      Member party, long messageId, @Nullable NoteContent content, List<String> fileNames) {
     if (isEmpty()) {
       return true;
     }
     List<Condition> missing = new ArrayList<>(listUnmetConditions(party));
     if (content != null && !missing.isEmpty()) {
       missing.removeIf(condition -> Objects.equals(condition.messageId, messageId));
-      content.attachments().forEach(attachment -> removeFound(missing, attachment.name()));
+      fileNames.forEach(name -> removeFound(missing, name));
       removeFound(missing, content.author());
       searchBody(missing, content);
     }

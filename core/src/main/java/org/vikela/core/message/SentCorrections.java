@@ -113,9 +113,9 @@ public final class SentCorrections {
         .collect(Collectors.toList());
   }
 
-  /** Returns the version of a note whose destination an edit should get, if there is one. */
-  public @Nullable OutboxEntry findCurrentVersion(long messageId) {
-    return listCurrentVersions(listVersions(messageId)).stream().findFirst().orElse(null);
+  /** Returns the current version of a note at each destination that has one, newest first. */
+  public List<OutboxEntry> listCurrentVersions(long messageId) {
+    return selectCurrentVersions(listVersions(messageId));
   }
 
   /**
@@ -182,7 +182,7 @@ public final class SentCorrections {
               + " is a retraction, or is not in this device's outbox");
     }
     List<OutboxEntry> versions = listVersions(messageId);
-    requireCurrentDestination(request, listCurrentVersions(versions));
+    requireCurrentDestination(request, selectCurrentVersions(versions));
     return Stream.concat(Stream.of(messageId), versions.stream().map(OutboxEntry::messageId))
         .distinct()
         .limit(NoteContent.MAX_CORRECTED_IDS)
@@ -209,7 +209,7 @@ public final class SentCorrections {
   }
 
   /** Returns each destination's last version that may arrive, unless a retraction has ended it. */
-  private List<OutboxEntry> listCurrentVersions(List<OutboxEntry> versions) {
+  private List<OutboxEntry> selectCurrentVersions(List<OutboxEntry> versions) {
     Set<@Nullable Member> decidedDestinations = new HashSet<>();
     List<OutboxEntry> currentVersions = new ArrayList<>();
     for (OutboxEntry version : versions) {

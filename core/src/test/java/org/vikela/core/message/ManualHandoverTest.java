@@ -17,6 +17,7 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.HandoverStatus;
 import org.vikela.core.message.api.HandoverStatus.Failure;
 import org.vikela.core.message.api.HandoverStatus.State;
+import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Whereabouts;
 import org.vikela.core.message.api.Whereabouts.Location;
@@ -51,6 +52,24 @@ class ManualHandoverTest {
     network.getRadio().startContact(carrier, clinic);
     network.runFor(2 * Micros.MINUTE);
     assertThat(TestApp.readTexts(clinic)).containsExactly("referral");
+  }
+
+  @Test
+  void noteThatItsDestinationShowsIsNotOnlyHereAfterAnyCut() {
+    int unreceiptedCount = 0;
+    for (int frameIndex = 0; frameIndex < 16; frameIndex++) {
+      ManualHandoverTest run = new ManualHandoverTest();
+      long messageId = run.sendReferral();
+      run.network.getRadio().scheduleCut(frameIndex);
+      run.network.runSessions(run.worker, run.clinic);
+      if (!TestApp.readTexts(run.clinic).isEmpty()
+          && TestApp.getState(run.worker, messageId) == OutboxState.SAVED) {
+        unreceiptedCount++;
+        assertThat(TestHandovers.getWhereabouts(run.worker, messageId).location())
+            .isEqualTo(Location.UNCONFIRMED);
+      }
+    }
+    assertThat(unreceiptedCount).isPositive();
   }
 
   @Test

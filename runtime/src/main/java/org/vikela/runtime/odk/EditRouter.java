@@ -1,10 +1,13 @@
 package org.vikela.runtime.odk;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
 import org.vikela.core.app.OdkHeader;
 import org.vikela.core.identity.Member;
+import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.w3c.dom.Element;
@@ -16,17 +19,63 @@ import org.w3c.dom.Element;
 record EditRouter(Services services, Element edit, OutboxEntry original) {
   /** {@code requested} is the destination that a new form with the edit's answers would get. */
   String chooseDestination(String requested) {
-    OutboxEntry current =
-        services.messages().getCorrections().findCurrentVersion(original.messageId());
-    return current == null || changesDestination(requested)
+    List<OutboxEntry> current = listCurrentVersions();
+    return current.isEmpty() || changesDestination(requested)
         ? requested
-        : current.destination().enrolment().deviceId();
+        : getDestinationId(current.get(0));
   }
 
-  /** Retracts the versions elsewhere if the edit moves its form to {@code destination}. */
-  void retractIfRedirected(String destination) {
+  /**
+   * Saves {@code request}, whose destination {@link #chooseDestination} has chosen, and returns its
+   * note. Each other destination that has the form gets the edit too, or a retraction if the edit
+   * moves the form.
+   */
+  OutboxEntry sendEdit(NoteRequest request) {
+    Messages messages = services.messages();
+    NoteRequest next = request.withCorrectedIds(List.of(original.messageId()));
+    if (changesDestination(request.destination())) {
+      retractVersionsElsewhere(request.destination());
+      return messages.send(next);
+    }
+    for (OutboxEntry version : listCurrentVersions()) {
+      if (version.state() != OutboxState.EXPIRED_UNCONFIRMED
+          && !Submission.isAddressedTo(services, version, request.destination())) {
+        // The chosen destination's note is the last resend, to which later requests add files.
+        long sentId =
+            messages
+                .send(copyRequest(next, getDestinationId(version), next.idempotencyKey()))
+                .messageId();
+        next = copyRequest(request, request.destination(), null).withReferences(null, sentId);
+      }
+    }
+    return messages.send(next);
+  }
+
+  private static NoteRequest copyRequest(
+      NoteRequest request, String destination, @Nullable String idempotencyKey) {
+    return new NoteRequest(
+            destination,
+            request.body(),
+            request.priority(),
+            request.ttlMicros(),
+            request.contentType(),
+            idempotencyKey)
+        .withAttachments(request.attachments())
+        .withCorrectedIds(request.correctedIds())
+        .withReferences(null, request.resendOf());
+  }
+
+  private List<OutboxEntry> listCurrentVersions() {
+    return services.messages().getCorrections().listCurrentVersions(original.messageId());
+  }
+
+  private static String getDestinationId(OutboxEntry note) {
+    return note.destination().enrolment().deviceId();
+  }
+
+  private void retractVersionsElsewhere(String destination) {
     Member address = services.membership().findDestination(destination);
-    if (address == null || !changesDestination(destination)) {
+    if (address == null) {
       return;
     }
     for (OutboxEntry version :

@@ -117,11 +117,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         attemptCount == 0 ? null : messages.findFirstAnswer(createKey(attemptCount - 1));
     OutboxEntry latest = answer == null ? null : findLatestResend(messages, answer.messageId());
     if (answer == null || latest == null) {
-      if (router == null) {
-        return messages.send(request);
-      }
-      router.retractIfRedirected(destination);
-      return messages.send(request.withCorrectedIds(List.of(router.original().messageId())));
+      return router == null ? messages.send(request) : router.sendEdit(request);
     } else if (messages.getCorrections().findReplacementId(latest.messageId()) != null) {
       // Collect's retry must not send the old answers after their correction.
       requireSameDocument(messages, answer, latest, request);

@@ -174,14 +174,16 @@ class ReferralVersionsModelTest {
       saveNote("submit", version, services -> submission.sendTo(services, destination));
     }
 
-    /** Retracts the last note of a referral, and perhaps sends it to the other facility. */
+    /** Retracts the last note of a referral, or sends it to the other facility, or both. */
     private void retractReferral(int referral) {
       OutboxEntry note = latestNotes.get(referral);
       if (note == null) {
         return;
       }
-      history.add("retract " + referral);
-      TestApp.retractNote(worker, note.messageId(), "");
+      if (random.nextInt(4) > 0) {
+        history.add("retract " + referral);
+        TestApp.retractNote(worker, note.messageId(), "");
+      }
       Version version = Objects.requireNonNull(versionsById.get(note.messageId()));
       String other =
           FACILITIES.get(1 - FACILITIES.indexOf(note.destination().enrolment().deviceId()));
@@ -205,6 +207,10 @@ class ReferralVersionsModelTest {
         history.add(action + " " + version + " to " + note.destination().enrolment().deviceId());
         if (versionsById.put(note.messageId(), version) == null) {
           latestNotes.put(version.referral, note);
+          // An edit has a note for each destination that has its form.
+          worker.read(services -> services.messages().listOutbox(0, Integer.MAX_VALUE)).stream()
+              .filter(other -> Objects.equals(other.resentAs(), note.messageId()))
+              .forEach(other -> versionsById.put(other.messageId(), version));
         }
       } catch (RequestRejectedException e) {
         assertThat(hasFaults || versionsById.containsValue(version))

@@ -14,9 +14,9 @@ public record Whereabouts(
     Location location, List<Taker> takers, @Nullable Long exportedWallMillis) {
   /** The strongest evidence of a copy elsewhere. */
   public enum Location {
-    /** The sender holds every token. */
+    /** The sender holds every token, and no transfer to the destination was cut. */
     ONLY_HERE,
-    /** Tokens have left, but no device has confirmed a copy. */
+    /** Tokens or a body have left, but no device has confirmed a copy. */
     UNCONFIRMED,
     /** The note is in a file, and no device has confirmed a copy. */
     EXPORTED,

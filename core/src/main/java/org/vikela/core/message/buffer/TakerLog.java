@@ -22,9 +22,16 @@ public final class TakerLog {
   private static final int MAX_TAKERS = 48;
   private static final int TAKER_TAG = 1;
   private static final int EXPORTED_TAG = 2;
+  private static final int UNANSWERED_TAG = 3;
 
-  /** {@code wallMillisByTaker} is in the order of confirmation. */
-  private record Row(Map<Integer, Long> wallMillisByTaker, @Nullable Long exportedWallMillis) {}
+  /**
+   * {@code wallMillisByTaker} is in the order of confirmation. See {@link
+   * #recordUnansweredDelivery}.
+   */
+  private record Row(
+      Map<Integer, Long> wallMillisByTaker,
+      @Nullable Long exportedWallMillis,
+      boolean unanswered) {}
 
   private final Kernel kernel;
   private final Transaction transaction;
@@ -49,13 +56,24 @@ public final class TakerLog {
     saveRow(ownNote, row);
   }
 
+  /** Records that the destination may have {@code ownNote}, for which it needs no token. */
+  public void recordUnansweredDelivery(Copy ownNote) {
+    Row row = readRow(ownNote);
+    if (!row.unanswered() && kernel.hasSpareSpace()) {
+      saveRow(ownNote, new Row(row.wallMillisByTaker(), row.exportedWallMillis(), true));
+    }
+  }
+
   /** {@code copyLimit} is the token count with which {@code ownNote} was created. */
   public Whereabouts readWhereabouts(Copy ownNote, int copyLimit, Membership membership) {
     Row row = readRow(ownNote);
     List<Whereabouts.Taker> takers = new ArrayList<>();
     if (ownNote.getTokenCount() == copyLimit && !ownNote.isExported()) {
       // Any taker has returned its tokens, and so deleted its copy.
-      return new Whereabouts(Whereabouts.Location.ONLY_HERE, takers, null);
+      return new Whereabouts(
+          row.unanswered() ? Whereabouts.Location.UNCONFIRMED : Whereabouts.Location.ONLY_HERE,
+          takers,
+          null);
     }
     row.wallMillisByTaker()
         .forEach(
@@ -73,7 +91,8 @@ public final class TakerLog {
   }
 
   void recordExport(Copy ownNote) {
-    saveRow(ownNote, new Row(readRow(ownNote).wallMillisByTaker(), getWallMillis()));
+    Row row = readRow(ownNote);
+    saveRow(ownNote, new Row(row.wallMillisByTaker(), getWallMillis(), row.unanswered()));
   }
 
   void deleteRow(Copy ownNote) {
@@ -88,7 +107,7 @@ public final class TakerLog {
       ByteReader reader = new ByteReader(taker);
       takers.put(reader.readBounded(Member.MAX_VERSION), reader.readLong());
     }
-    return new Row(takers, fields.findLong(EXPORTED_TAG));
+    return new Row(takers, fields.findLong(EXPORTED_TAG), fields.getBoolean(UNANSWERED_TAG));
   }
 
   private void saveRow(Copy ownNote, Row row) {
@@ -99,7 +118,9 @@ public final class TakerLog {
                 fields.writeBytes(
                     TAKER_TAG,
                     new ByteWriter().writeVarint(index).writeLong(wallMillis).toByteArray()));
-    fields.writeOptionalLong(EXPORTED_TAG, row.exportedWallMillis());
+    fields
+        .writeOptionalLong(EXPORTED_TAG, row.exportedWallMillis())
+        .writeBoolean(UNANSWERED_TAG, row.unanswered());
     transaction.put(MessageTables.NOTE_TAKER, encodeKey(ownNote), fields.toByteArray());
   }
 

@@ -309,6 +309,11 @@ final class TransferSender {
   }
 
   void onClosed(Settlement settlement) {
+    unanswered.stream()
+        .flatMap(record -> record.copies().stream())
+        .filter(copy -> buffer.isOwn(copy) && !copy.isFragment())
+        .filter(copy -> policy.isDirect(copy) && policy.isLive(copy))
+        .forEach(buffer.getTakers()::recordUnansweredDelivery);
     retry.cancelRepeats();
     tokens.onClosed(settlement);
   }

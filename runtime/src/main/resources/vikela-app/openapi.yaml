@@ -36,7 +36,7 @@ paths:
                 in_reply_to: {type: string, description: The message_id of a note in this device's inbox or outbox}
                 copy_to: {type: string, description: "A second destination, whose own note is saved in the same commit. Not with resend_of or corrects"}
                 resend_of: {type: string, description: "The message_id of a sent note that this one replaces, at most once. Its author, in_reply_to and attachments apply unless the request has its own"}
-                corrects: {type: string, description: "The message_id of a sent note that this one replaces, with its resends and other corrections. Those can then not be sent again. Not with resend_of, which inherits it. If that note is valid only at another destination, the answer is 409 other_destination"}
+                corrects: {type: string, description: "The message_id of a sent note that this one replaces, with its resends and other corrections. Those can then not be sent again. Not with resend_of, which inherits it. A correction of an urgent note is urgent. If that note is valid only at another destination, the answer is 409 other_destination"}
                 attachments:
                   type: array
                   maxItems: 32

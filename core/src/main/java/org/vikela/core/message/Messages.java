@@ -265,7 +265,12 @@ public final class Messages {
 
   public NoteRecalls getRecalls() {
     return new NoteRecalls(
-        relay.outbox(), relay.shared().replies(), this::onNoteRecalled, cancellations, this::send);
+        relay.outbox(),
+        relay.shared().replies(),
+        this::onNoteRecalled,
+        cancellations,
+        corrections,
+        this::send);
   }
 
   private void onNoteRecalled(long messageId) {

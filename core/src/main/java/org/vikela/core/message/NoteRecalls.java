@@ -32,6 +32,7 @@ public final class NoteRecalls {
   private final NoteCanceller canceller;
   private final SharedReplies sharedReplies;
   private final CancellationRecord cancellations;
+  private final SentCorrections corrections;
   private final LongConsumer recallListener;
   private final Function<NoteRequest, OutboxEntry> noteSender;
 
@@ -40,12 +41,14 @@ public final class NoteRecalls {
       SharedReplies sharedReplies,
       LongConsumer recallListener,
       CancellationRecord cancellations,
+      SentCorrections corrections,
       Function<NoteRequest, OutboxEntry> noteSender) {
     log = outbox.getLog();
     facilities = outbox.getFacilities();
     canceller = outbox.getCanceller();
     this.sharedReplies = sharedReplies;
     this.cancellations = cancellations;
+    this.corrections = corrections;
     this.recallListener = recallListener;
     this.noteSender = noteSender;
   }
@@ -80,15 +83,24 @@ public final class NoteRecalls {
   }
 
   /**
-   * Saves a retraction of a note, and of each copy that a resend gave the same destination, and
-   * returns that note's entry. A retraction has the note's priority, and outlives it. {@code
-   * reason} and {@code author} may be empty.
+   * Saves a retraction of a note, and of each copy that a resend gave the same destination, and of
+   * each version that only this note would replace there, and returns that note's entry. A
+   * retraction has the note's priority, and outlives it. {@code reason} and {@code author} may be
+   * empty.
    */
   public OutboxEntry retractNote(long messageId, String reason, String author) {
     OutboxEntry entry = requireOrdinaryNote(messageId);
     if (entry.state() == OutboxState.CANCELLED) {
       throw createConflict(entry, "was cancelled before it left this device");
-    } else if (needsRetraction(entry)) {
+    }
+    // An undelivered correction may expire, and its retraction marks no other note.
+    for (OutboxEntry version : corrections.listDependentVersions(entry)) {
+      if (log.hasPresentSenderIndex(version.messageId())
+          && !requireOrdinaryNote(version.messageId()).isRecalled()) {
+        saveRetraction(version, reason, author);
+      }
+    }
+    if (needsRetraction(entry)) {
       retractCopies(entry, reason, author);
     }
     return requireOrdinaryNote(messageId);

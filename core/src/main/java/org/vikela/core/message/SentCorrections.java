@@ -24,6 +24,7 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.outbox.OutboxLog;
 import org.vikela.core.platform.Table;
@@ -119,7 +120,8 @@ public final class SentCorrections {
   }
 
   /**
-   * Returns {@code request} with the ids of all notes that it replaces. A resend inherits them.
+   * Returns {@code request} with the ids of all notes that it replaces. A resend inherits them. A
+   * correction of an urgent note is urgent, since it takes over that note's reminders and warnings.
    *
    * @param firstAnswer the note that has the request's idempotency key, if any
    */
@@ -135,9 +137,9 @@ public final class SentCorrections {
                 + MessageIds.format(firstAnswer.messageId())
                 + ", which has another value of corrects or resend_of; this request saved nothing");
       }
-      return request;
+      return isCorrection(firstAnswer.messageId()) ? inheritUrgency(request, firstAnswer) : request;
     } else if (resendOf == null) {
-      return correctedIds.isEmpty() ? request : request.withCorrectedIds(listReplacedIds(request));
+      return correctedIds.isEmpty() ? request : completeCorrection(request);
     } else if (!correctedIds.isEmpty()) {
       throw new RequestRejectedException(
           Reason.INVALID, "corrects and resend_of are mutually exclusive");
@@ -153,7 +155,25 @@ public final class SentCorrections {
               + MessageIds.format(correctionId)
               + "; send that note again instead");
     }
-    return request.withCorrectedIds(addResendIds(readIds(resendOf, CORRECTED_TAG)));
+    return inheritUrgency(request, isCorrection(resendOf) ? log.findEntry(resendOf) : null)
+        .withCorrectedIds(addResendIds(readIds(resendOf, CORRECTED_TAG)));
+  }
+
+  /**
+   * Returns the notes that {@code correction} replaces at its destination, and that stay valid
+   * there if it never arrives, oldest first.
+   */
+  List<OutboxEntry> listDependentVersions(OutboxEntry correction) {
+    List<OutboxEntry> versions = new ArrayList<>();
+    if (isCorrection(correction.messageId()) && findCorrectionId(correction.messageId()) == null) {
+      for (OutboxEntry version : listValidVersions(correction.messageId())) {
+        if (findCorrectionId(version.messageId()) != null
+            && Objects.equals(findDestination(version), findDestination(correction))) {
+          versions.add(0, version);
+        }
+      }
+    }
+    return versions;
   }
 
   /** Records the links of the new note {@code messageId}, which {@code request} has saved. */
@@ -169,10 +189,10 @@ public final class SentCorrections {
   }
 
   /**
-   * Returns the note that {@code request} corrects, and then its other versions, newest first. The
+   * Names the note that {@code request} corrects, and then its other versions, newest first. The
    * destination may have any subset of them.
    */
-  private List<Long> listReplacedIds(NoteRequest request) {
+  private NoteRequest completeCorrection(NoteRequest request) {
     long messageId = request.correctedIds().get(0);
     if (log.findEntry(messageId) == null || log.isRetraction(messageId)) {
       throw new RequestRejectedException(
@@ -182,11 +202,26 @@ public final class SentCorrections {
               + " is a retraction, or is not in this device's outbox");
     }
     List<OutboxEntry> versions = listVersions(messageId);
-    requireCurrentDestination(request, selectCurrentVersions(versions));
-    return Stream.concat(Stream.of(messageId), versions.stream().map(OutboxEntry::messageId))
-        .distinct()
-        .limit(NoteContent.MAX_CORRECTED_IDS)
-        .collect(Collectors.toList());
+    List<OutboxEntry> currentVersions = selectCurrentVersions(versions);
+    requireCurrentDestination(request, currentVersions);
+    List<Long> replacedIds =
+        Stream.concat(Stream.of(messageId), versions.stream().map(OutboxEntry::messageId))
+            .distinct()
+            .limit(NoteContent.MAX_CORRECTED_IDS)
+            .collect(Collectors.toList());
+    OutboxEntry latest =
+        currentVersions.isEmpty() ? log.findEntry(messageId) : currentVersions.get(0);
+    return inheritUrgency(request, latest).withCorrectedIds(replacedIds);
+  }
+
+  private static NoteRequest inheritUrgency(NoteRequest request, @Nullable OutboxEntry source) {
+    return source != null && source.priority() == Priority.URGENT
+        ? request.withPriority(Priority.URGENT)
+        : request;
+  }
+
+  private boolean isCorrection(long messageId) {
+    return !readIds(messageId, CORRECTED_TAG).isEmpty();
   }
 
   /** A correction that went elsewhere would leave the outdated note valid, with no warning. */

@@ -57,11 +57,16 @@ final class CorrectionWorkload implements NetworkObserver {
     final @Nullable Note target;
     final long expiryMicros;
     long messageId;
+
+    /** As saved: a correction inherits the urgency of its original. */
+    Priority priority;
+
     boolean wasHeldBack;
 
     Note(TestDevice sender, NoteRequest request, Kind kind, @Nullable Note target, long nowMicros) {
       this.sender = sender;
       this.request = request;
+      priority = request.priority();
       this.kind = kind;
       this.target = target;
       expiryMicros = nowMicros + request.ttlMicros();
@@ -172,6 +177,7 @@ final class CorrectionWorkload implements NetworkObserver {
         Note last = notes.get(notes.size() - 1);
         if (last.messageId == 0 && last.sender.equals(device)) {
           last.messageId = saved.messageId();
+          last.priority = saved.priority();
           notesById.put(saved.messageId(), last);
         }
       } else if (event instanceof NoteEvent.NoteResealed resealed
@@ -347,7 +353,7 @@ final class CorrectionWorkload implements NetworkObserver {
 
   private static long countUrgent(Set<Note> notes, TestDevice sender, Predicate<Note> filter) {
     return notes.stream()
-        .filter(note -> note.sender.equals(sender) && note.request.priority() == Priority.URGENT)
+        .filter(note -> note.sender.equals(sender) && note.priority == Priority.URGENT)
         .filter(filter)
         .count();
   }

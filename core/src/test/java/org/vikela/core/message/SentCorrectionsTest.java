@@ -70,6 +70,37 @@ class SentCorrectionsTest extends NoteFixture {
   }
 
   @Test
+  void retractionOfACorrectionThatExpiresCoversItsOriginal() {
+    long originalId = saveNote(createRequest("original"));
+    network.runSessions(sender, destination);
+    long correctionId = saveCorrection("correction", originalId);
+    TestApp.retractNote(sender, correctionId, "wrong patient");
+    network.runFor(2 * Micros.DAY);
+
+    network.runSessions(sender, destination);
+
+    assertThat(TestApp.getMessage(destination, originalId).retractionId()).isNotNull();
+  }
+
+  @Test
+  void correctionOfAnUrgentNoteIsUrgentAlsoWhenRepeatedOrSentAgain() {
+    long originalId = saveNote(createRequest("original"));
+    NoteRequest routine =
+        new NoteRequest(
+            destination.getDeviceId(), new byte[1], Priority.ROUTINE, Micros.DAY, "", "key");
+    long correctionId = saveNote(routine.withCorrectedIds(List.of(originalId)));
+    long resendId =
+        saveNote(
+            NoteRequest.of(destination.getDeviceId(), new byte[1], Priority.ROUTINE)
+                .withReferences(null, correctionId));
+
+    assertThat(saveNote(routine.withCorrectedIds(List.of(originalId)))).isEqualTo(correctionId);
+    assertThat(List.of(correctionId, resendId))
+        .map(id -> TestApp.getOutboxEntry(sender, id).priority())
+        .containsOnly(Priority.URGENT);
+  }
+
+  @Test
   void repeatedRequestMustCorrectTheSameNote() {
     long originalId = saveNote(createRequest("original"));
     long otherId = saveNote(createRequest("other"));

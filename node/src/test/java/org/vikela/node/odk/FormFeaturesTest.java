@@ -69,6 +69,15 @@ class FormFeaturesTest {
   }
 
   @Test
+  void editThatOmitsTheDestinationFieldGoesToThePhonesClinic() throws Exception {
+    submitForm("41", "first", "<vikela_destination>juma</vikela_destination>");
+    submitForm("14", "second", "<deprecatedID>first</deprecatedID>");
+
+    assertThat(getSentNote(0).has("retracted_by")).isTrue();
+    assertThat(getSentNote(2).path("destination").asText()).isEqualTo("clinic");
+  }
+
+  @Test
   void onlyAListThatCollectCanImportIsDeclared() throws Exception {
     publishText(LIST_NAME, "name,label\n");
     String formPath = office.publishFile("referral.xml", REFERRAL.getBytes(UTF_8));

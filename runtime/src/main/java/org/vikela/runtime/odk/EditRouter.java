@@ -90,13 +90,12 @@ record EditRouter(Services services, Element edit, OutboxEntry original) {
   }
 
   private boolean changesDestination(String requested) {
-    if (Xml.listDescendants(edit, Submission.DESTINATION_FIELD).isEmpty()) {
-      return false;
-    }
     NoteContent content = services.messages().findOutboxContent(original.messageId());
     if (content != null && OdkHeader.parseSubmission(content.body()) != null) {
       return !Submission.listDestinations(edit)
           .equals(Submission.listDestinations(Submission.parseDocument(content.body())));
+    } else if (Xml.listDescendants(edit, Submission.DESTINATION_FIELD).isEmpty()) {
+      return false;
     }
     // The original's field is erased. It is taken as unchanged if the form was resent from there.
     List<OutboxEntry> versions =

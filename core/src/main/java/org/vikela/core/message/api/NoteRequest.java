@@ -117,6 +117,23 @@ public record NoteRequest(
         onward);
   }
 
+  public NoteRequest withPriority(Priority nextPriority) {
+    return new NoteRequest(
+        destination,
+        body,
+        nextPriority,
+        ttlMicros,
+        contentType,
+        idempotencyKey,
+        inReplyTo,
+        resendOf,
+        attachments,
+        author,
+        retraction,
+        correctedIds,
+        onward);
+  }
+
   public NoteRequest withAuthor(String nextAuthor) {
     return new NoteRequest(
         destination,

@@ -38,4 +38,4 @@ system then has two records for good.
 | Refuse once, and accept the retry | Chosen. Not for urgent edits, nor for a phone that has lost its outbox. |
 
 **Not solved.** An encrypted edit hides its `deprecatedID`. Two versions stay unlinked while the destination lacks the one between them and the sender has
-forgotten it. If two destinations have a form, both get its edit, but only the later gets the files of a split submission's further requests. Beyond 256 notes of one referral, only the nearest are ordered.
+forgotten it. Beyond 256 notes of one referral, only the nearest are ordered.

@@ -22,6 +22,7 @@ import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Whereabouts;
 import org.vikela.core.message.api.Whereabouts.Location;
 import org.vikela.core.platform.ScanMode;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -70,6 +71,23 @@ class ManualHandoverTest {
       }
     }
     assertThat(unreceiptedCount).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the location after the crash")
+  void noteThatItsDestinationShowsIsNotOnlyHereAfterItsSenderCrashed() {
+    long messageId = sendReferral();
+    network.getRadio().openLink(worker, clinic);
+    for (int count = 0; count < 10_000 && TestApp.readTexts(clinic).isEmpty(); count++) {
+      network.runFor(Micros.MILLISECOND / 10);
+    }
+    worker.crash();
+    worker.boot();
+
+    assertThat(TestApp.readTexts(clinic)).hasSize(1);
+    assertThat(TestHandovers.getWhereabouts(worker, messageId).location())
+        .as("the location after the crash")
+        .isEqualTo(Location.UNCONFIRMED);
   }
 
   @Test

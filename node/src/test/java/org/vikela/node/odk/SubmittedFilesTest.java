@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,6 +18,8 @@ import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.MessageIds;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
+import org.vikela.core.message.api.TermPage;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.Reply;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
@@ -100,6 +103,46 @@ class SubmittedFilesTest {
 
     JsonNode files = amina.client().getJson("/v1/messages").at("/messages/2/attachments");
     assertThat(files.findValuesAsText("name")).containsExactly("a.jpg", "b.jpg");
+  }
+
+  @Test
+  void laterFileReachesEachDestinationThatHasTheForm() throws Exception {
+    submitParts(
+        createPart("a.jpg", "image/jpeg", "A") + createPart("*isIncomplete*", "text/plain", "yes"));
+    JsonNode first = amina.client().getJson("/v1/messages").at("/messages/0");
+    amina.sendNote(
+        new NoteRequest(
+                "juma",
+                INSTANCE.getBytes(StandardCharsets.UTF_8),
+                Priority.ROUTINE,
+                Micros.DAY,
+                "text/xml",
+                null)
+            .withReferences(null, MessageIds.parse(first.path("message_id").asText())));
+
+    submitParts(createPart("b.jpg", "image/jpeg", "B"));
+
+    assertThat(amina.client().getJson("/v1/messages").path("messages"))
+        .hasSize(2)
+        .allSatisfy(
+            note ->
+                assertThat(note.path("attachments").findValuesAsText("name")).contains("b.jpg"));
+  }
+
+  @Test
+  @ExpectedToFail(message = "the search finds the added file")
+  void searchFindsAnUnannouncedFileOfAnIndexedNote() throws Exception {
+    submitParts("");
+    for (int count = 1; count < TermPage.ENTRY_COUNT; count++) {
+      amina.sendNote("clinic", "note");
+    }
+    clinic.waitForSearchIndex();
+    submitParts(createPart("xray.jpg", "image/jpeg", "B"));
+
+    clinic.waitForValue("/v1/inbox/1", "/attachments/0/state", "complete");
+    assertThat(clinic.client().getJson("/v1/inbox/search?q=xray").path("entries"))
+        .as("the search finds the added file")
+        .hasSize(1);
   }
 
   @Test

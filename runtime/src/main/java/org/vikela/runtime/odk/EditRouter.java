@@ -40,7 +40,7 @@ record EditRouter(Services services, Element edit, OutboxEntry original) {
     for (OutboxEntry version : listCurrentVersions()) {
       if (version.state() != OutboxState.EXPIRED_UNCONFIRMED
           && !Submission.isAddressedTo(services, version, request.destination())) {
-        // The chosen destination's note is the last resend, to which later requests add files.
+        // As resends, the notes do not replace each other, and later requests add files to all.
         long sentId =
             messages
                 .send(copyRequest(next, getDestinationId(version), next.idempotencyKey()))

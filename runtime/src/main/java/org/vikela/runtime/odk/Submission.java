@@ -143,6 +143,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         // Fails if a file differs from the saved one with its name.
         selectNewFiles(latest, listAttachments(messages, latest));
       } else if (completeNote(messages, latest, request)) {
+        completeNotesElsewhere(services, answer, latest, request);
         return latest;
       }
       requireComparable(messages, latest, request);
@@ -296,6 +297,25 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
               + MessageIds.format(latest.messageId())
               + ", which is deleted and cannot be compared; this request saved nothing. To send"
               + " changed answers or a missing file, fill in a new form");
+    }
+  }
+
+  /**
+   * Adds the new files to the notes between {@code answer} and {@code latest} that other
+   * destinations have.
+   */
+  private void completeNotesElsewhere(
+      Services services, OutboxEntry answer, OutboxEntry latest, NoteRequest request) {
+    Messages messages = services.messages();
+    OutboxEntry note = messages.findOutboxEntry(answer.messageId());
+    while (note != null && note.resentAs() != null) {
+      if (!note.isRecalled()
+          && !note.destination().revoked()
+          && !isAddressedTo(services, note, latest.destination().enrolment().deviceId())
+          && !hasFailed(messages, note, request)) {
+        completeNote(messages, note, request);
+      }
+      note = messages.findOutboxEntry(note.resentAs());
     }
   }
 

@@ -89,17 +89,19 @@ public final class NoteRecalls {
    * empty.
    */
   public OutboxEntry retractNote(long messageId, String reason, String author) {
-    OutboxEntry entry = requireOrdinaryNote(messageId);
-    if (entry.state() == OutboxState.CANCELLED) {
-      throw createConflict(entry, "was cancelled before it left this device");
-    }
     // An undelivered correction may expire, and its retraction marks no other note.
-    for (OutboxEntry version : corrections.listDependentVersions(entry)) {
+    for (OutboxEntry version : corrections.listDependentVersions(requireRetractable(messageId))) {
       if (log.hasPresentSenderIndex(version.messageId())
           && !requireOrdinaryNote(version.messageId()).isRecalled()) {
         saveRetraction(version, reason, author);
       }
     }
+    return retractVersion(messageId, reason, author);
+  }
+
+  /** As {@link #retractNote}, for a caller that handles each earlier version itself. */
+  OutboxEntry retractVersion(long messageId, String reason, String author) {
+    OutboxEntry entry = requireRetractable(messageId);
     if (needsRetraction(entry)) {
       retractCopies(entry, reason, author);
     }
@@ -226,6 +228,14 @@ public final class NoteRecalls {
             facilities.listAddressIndexes(first), facilities.listAddressIndexes(second))
         && log.isRepeat(
             Math.min(first.index(), second.index()), Math.max(first.index(), second.index()));
+  }
+
+  private OutboxEntry requireRetractable(long messageId) {
+    OutboxEntry entry = requireOrdinaryNote(messageId);
+    if (entry.state() == OutboxState.CANCELLED) {
+      throw createConflict(entry, "was cancelled before it left this device");
+    }
+    return entry;
   }
 
   private OutboxEntry requireOrdinaryNote(long messageId) {

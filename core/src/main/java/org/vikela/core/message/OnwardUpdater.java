@@ -284,7 +284,7 @@ public final class OnwardUpdater {
       retracted =
           messages
               .getRecalls()
-              .retractNote(
+              .retractVersion(
                   own.messageId(),
                   readReason(retraction),
                   retraction == null

@@ -14,3 +14,7 @@ label any text as HTML.
 other answer.
 
 **Test.** `ForwarderIsolationTest.pageOfAPortalIsNoAcceptance`
+
+**Regression.** A tester found that the first fix retried a webhook's own answers for good: XML with a `form` element, and one page with
+201 and then 200. An XML document now counts as a page only with an `html` element, and a page with 201 is no answer without one.
+`ForwarderIsolationTest` has both.

@@ -110,7 +110,7 @@ final class PostSender {
       ledger.putRow(earlier.withAttempt(post, HttpFailures.mayHaveSucceeded(e)));
       return recordFailure(post, earlier, e);
     }
-    if (!acceptance.isHtmlPage()) {
+    if (!acceptance.hasHtmlBody()) {
       ledger.recordAnswerWithoutHtml();
     }
     recordVersion(post, acceptance.deprecatedId());

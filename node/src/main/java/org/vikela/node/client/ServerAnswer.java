@@ -25,6 +25,7 @@ import org.xml.sax.SAXException;
 record ServerAnswer(HttpHost host, HttpResponse response, ContentType contentType, byte[] body) {
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int MAX_REASON_CODE_POINTS = 300;
+  private static final Pattern HTML_ELEMENT = Pattern.compile("(?i)<html[\\s>]");
   private static final Pattern PAGE_ELEMENT =
       Pattern.compile("(?i)<(!doctype html|html|head|body|meta|script|form)[\\s>]");
 
@@ -57,13 +58,18 @@ record ServerAnswer(HttpHost host, HttpResponse response, ContentType contentTyp
     }
   }
 
-  /** Many frameworks label any text as HTML, and no portal answers with 201 or 202. */
-  boolean isHtmlPage() {
+  /** Many frameworks label any text as HTML. An XML document is a page only if it is XHTML. */
+  boolean hasHtmlBody() {
     String text = decodeBody().replace("\ufeff", "").strip();
+    boolean isXml = contentType.getMimeType().endsWith("xml") || text.startsWith("<?xml");
+    return text.startsWith("<") && (isXml ? HTML_ELEMENT : PAGE_ELEMENT).matcher(text).find();
+  }
+
+  /** No portal answers with 201 or 202. */
+  boolean isHtmlPage() {
     return getStatus() != HttpStatus.SC_CREATED
         && getStatus() != HttpStatus.SC_ACCEPTED
-        && text.startsWith("<")
-        && PAGE_ELEMENT.matcher(text).find();
+        && hasHtmlBody();
   }
 
   boolean isLoginPage() {

@@ -144,6 +144,8 @@ class ForwarderIsolationTest {
     "OK, <html><body>Your bundle has run out</body></html>, true",
     "<html><body>OK</body></html>, <html><script src=login.js></script></html>, true",
     "<html><body>OK</body></html>, <html><body>Saved</body></html>, false",
+    "OK, <?xml version='1.0'?><result><form>referral</form></result>, false",
+    "OK, <?xml version='1.0'?><html><form></form></html>, true",
     "OK, <b>Saved</b>, false"
   })
   void pageOfAPortalIsNoAcceptance(String usualBody, String body, boolean isPortal)
@@ -158,6 +160,18 @@ class ForwarderIsolationTest {
 
     assertThat(server.calls).hasSize(isPortal ? 3 : 2);
     assertThat(listValues("forwarded")).containsExactly("true", "true");
+  }
+
+  @Test
+  void receiversOwnPageIsAnAcceptanceWithEitherStatus() throws Exception {
+    sendForm(amina, "first", "");
+    sendForm(amina, "second", "");
+    server.responder =
+        call -> new Answer(server.calls.size() == 2 ? 200 : 201, HTML, "<html>Saved</html>");
+
+    forwardInbox(false);
+
+    assertThat(server.calls).hasSize(2);
   }
 
   private static void attemptAll(Forwarder forwarder) throws Exception {

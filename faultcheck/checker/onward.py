@@ -42,13 +42,16 @@ def count_causes(record, note, referral):
         for call in record.list_onward_calls(referral.first["message_id"], note.latest)
         if (call["node"], call["request"]["destination"]) == (note.node, destination)
     }
-    follows_correction = "corrects" in referral.first and any(
+    has_earlier_note = any(
         other.first["destination"] == destination and other.earliest < note.latest
         for version_id in record.list_versions_of(referral.first["message_id"])
         for other in record.onward_notes.get(version_id, [])
         if other is not note
     )
-    follows_dispute = record.may_be_disputed(referral.first["message_id"], note.latest)
+    follows_correction = has_earlier_note and "corrects" in referral.first
+    follows_dispute = has_earlier_note and record.may_be_disputed(
+        referral.first["message_id"], note.latest
+    )
     return len(keys) + follows_correction + follows_dispute
 
 

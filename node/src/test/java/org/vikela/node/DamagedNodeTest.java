@@ -139,7 +139,9 @@ class DamagedNodeTest {
     clinic.callApi("POST", "/v1/inbox/1/accept");
 
     assertThat(readInboxKinds(clinic, 0)).containsExactly("message", "message");
-    assertThat(readKindsWithCursor(clinic, cursor, 0)).containsExactly("message");
+    assertThat(readKindsWithCursor(clinic, cursor, 0)).isEmpty();
+    assertThat(readKindsWithCursor(clinic, directory.resolve("new.cursor"), 0))
+        .containsExactly("message");
   }
 
   @Test

@@ -181,6 +181,19 @@ class OnwardUpdateTest extends OnwardFixture {
   }
 
   @Test
+  void revocationDoesNotRepeatARequestedOnwardNote() {
+    deliverOnward();
+    network.runSessions(worker, colleague);
+    authority.revokeDevice(worker);
+    authority.pushRoster(nurse, colleague, doctor);
+    network.runSessions(doctor, colleague, doctor);
+
+    network.runSessions(colleague, nurse, doctor, colleague, doctor);
+
+    assertThat(TestApp.readTexts(doctor)).containsOnlyOnce(TEXT);
+  }
+
+  @Test
   void copyFromAnOutsiderReplacesNothing() {
     deliverOnward();
     long correctionId = sendCorrection();

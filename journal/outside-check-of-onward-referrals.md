@@ -13,8 +13,8 @@ The evidence of two stalls had been lost, and one rule contradicted the manual.
 
 ## Runs
 
-On 32 shared cores, with a load average of 60 to 260, and of about 25 in the last three. The violations are those of the present 89 rules.
-No seed was recorded twice on this code, and no run lost or repeated a note outside [the stated risk](bugs/checker-ignores-loss-of-all-holders.md) of the last column.
+On 32 shared cores, with a load average of 60 to 260, and of about 25 in seeds 8056 to 8058. The violations are those of the present 89 rules.
+No seed was recorded twice on this code, and no run before seed 7319 lost or repeated a note outside [the stated risk](bugs/checker-ignores-loss-of-all-holders.md) of the last column.
 
 | Seed | Commit | Notes | Onward | Faults | Violations | Lost with all holders |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -28,7 +28,8 @@ No seed was recorded twice on this code, and no run lost or repeated a note outs
 | 8055 | `ed4a8d39` | 3,100 | 102 | 279 | 11 | 0 |
 | 8056 | `02f385b3` | 3,181 | 135 | 278 | 3 | 0 |
 | 8057, upgrading | `02f385b3` | 3,019 | 49 | 296 | 2 | 4 |
-| 8058, after the last fix | `8d440106` | 3,237 | 140 | 280 | 0 | 117 |
+| 8058 | `8d440106` | 3,237 | 140 | 280 | 0 | 117 |
+| [7319](#seed-7319) | `6976ba9f` | 2,976 | 123 | 281 | 50 | 0 |
 
 Seeds 8047 and 8048 repeated none of [their earlier findings](outside-check-of-statuses-districts-and-gateways.md#runs), which depend on timing, so the new rule
 for quarantines has not seen those 17 cases. In 8051 a paused hub exited on SIGHUP at the moment when the shell that had started the run ended.
@@ -48,6 +49,28 @@ for quarantines has not seen those 17 cases. In 8051 a paused hub exited on SIGH
 | 8048 | 1 | An outcome can arrive between a poll and its note's deletion. | Cannot be judged |
 
 The mixed fleet passed its 21 checks against 0.5.0 at `f1c1f651` and at `02f385b3`.
+
+## Seed 7319
+
+This run followed the change to [versions across members](onward-referrals.md#versions-across-members). At a load average of about 100, polls were up to 80 s apart.
+It broke 7 rules. No rule was changed and the run was not repeated, so the 29 cases of intended behaviour can recur.
+
+| Violations | Cause | State |
+| --- | --- | --- |
+| 5 unrequested onward notes, 9 false warnings | Two members knew two requested onward notes, but not yet that a colleague had read their referrals. The worker's revocation quarantined their copies, so they warned `disputed`. Each member with a valid copy answered a warning with a new round, which was disputed in turn: 13 warnings and 8 more copies, until the quarantines ended. | Product bug, [fixed](bugs/colleague-disputes-requested-onward-note.md) in `d5eee27e`. Without that condition, `OnwardUpdateTest.revocationDoesNotRepeatARequestedOnwardNote` gets three copies. |
+| 6 with `corrects` only at the hospital | Three of those 8 copies | The same bug |
+| 17 with `corrects` only at the hospital | Seven corrections replace a colleague's onward note (6) or their sender's retracted one (1). The hospital derives `corrects` from the versions; an outbox names only its own unrecalled note. | Intended; the rule requires equal values. |
+| 2 lost notes | A member's delivered reply was erased with its deleted referral. | Intended since `75a653c0` |
+| 3 false loss warnings | The destination was restored and fenced. The rule reads only the next poll's incarnation, which a second restore had reset. | The warnings are justified. |
+| 6 pending attachments | Two members got a fragment between polls that span its note's expiry, and kept waiting. The rule sees a late fragment only if an attachment's state changes. | The record's stated limit |
+| 1 pending attachment | A restored hospital lost a delivered retraction, and lists the retracted note with its photo `pending`, as in 8052. The retraction has `loss_suspected`. | Open |
+| 1 changed outcome | A late photo made a `confirmed` onward note `pending`, as in 8056. | Intended |
+
+No confirmed note was lost. Of 278 other delivered notes that were lost, 228 had a warning; 21 of the rest were retracted, and 29 had withdrawn senders.
+Of 242 warnings, 14 concerned notes that survived.
+
+The fix covers only a referral with a requested onward note. A correction that followed by itself is still disputed by a member who does not know that it was read,
+so the same exchange may occur for it until she learns that. No run has shown this.
 
 ## Changed rules
 

@@ -1286,7 +1286,7 @@ paths:
       summary: Get the encrypted invitations that `vikela program push` has left on this device.
       responses:
         "200":
-          description: The data in base64, which is empty if there are none
+          description: The data in base64, which is empty if there are none. `current` is false if the device was restored since it got them.
           content: {application/json: {schema: {type: object, required: [digest, data], properties: {digest: {type: string}, current: {type: boolean}, data: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
@@ -1825,7 +1825,7 @@ components:
         type: object
         required: [kind, device_id, message]
         properties:
-          kind: {enum: [shared_index, ambiguous_id, duplicate_id, similar_id, merged_facility, concurrent_withdrawal, concurrent_replacement, void_withdrawal, facility_key, empty_facility]}
+          kind: {enum: [shared_index, ambiguous_id, duplicate_id, similar_id, merged_facility, concurrent_withdrawal, concurrent_replacement, withdrawn_replacement, void_withdrawal, void_removal, facility_key, empty_facility]}
           device_id: {type: string}
           message: {type: string}
     FleetVillage:

@@ -5,10 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.cli.client.Terminal;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.IdClaims;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
@@ -27,21 +27,23 @@ final class ConflictCommands {
   static Member selectEnrolment(
       ProgramAuthority authority, String memberId, @Nullable Integer number) {
     List<Member> enrolments = authority.listEnrolments(memberId);
-    int chosen = number != null ? number : enrolments.size() == 1 ? 1 : 0;
-    if (enrolments.isEmpty()) {
+    List<Member> claims = new IdClaims(authority.getRosterView()).listNumberedClaims(memberId);
+    if (number != null && number >= 1 && number <= claims.size()) {
+      return claims.get(number - 1);
+    } else if (enrolments.isEmpty()) {
       authority.getMember(memberId);
       throw new IllegalArgumentException("'" + memberId + "' is revoked");
-    } else if (chosen < 1 || chosen > enrolments.size()) {
+    } else if (number != null || enrolments.size() > 1) {
       throw new IllegalArgumentException(
-          IntStream.range(0, enrolments.size())
-              .mapToObj(offset -> "%d: %s".formatted(offset + 1, describe(enrolments.get(offset))))
+          enrolments.stream()
+              .map(member -> "%d: %s".formatted(claims.indexOf(member) + 1, describe(member)))
               .map(Terminal::escapeControls)
               .collect(Collectors.joining("\n", "give --number, with one of\n", "")));
     }
-    return enrolments.get(chosen - 1);
+    return enrolments.get(0);
   }
 
-  private static String describe(Member member) {
+  static String describe(Member member) {
     Enrolment enrolment = member.enrolment();
     return "'%s' in village '%s', roster index %d"
         .formatted(enrolment.name(), enrolment.village(), member.index());
@@ -112,7 +114,13 @@ final class ConflictCommands {
     void runCommand(ProgramDirectory program) throws IOException {
       Member kept =
           program.changeRoster(
-              authority -> authority.keepEnrolment(selectEnrolment(authority, memberId, number)));
+              authority -> {
+                Member selected = selectEnrolment(authority, memberId, number);
+                if (selected.revoked()) {
+                  throw new IllegalArgumentException(describe(selected) + " is revoked");
+                }
+                return authority.keepEnrolment(selected);
+              });
       printLine("Kept " + describe(kept) + ". " + ProgramCommand.PUSH_NOTICE);
     }
   }

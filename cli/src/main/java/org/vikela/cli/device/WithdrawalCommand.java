@@ -116,6 +116,9 @@ abstract class WithdrawalCommand implements Callable<Integer> {
                   ? List.of(program.changeRoster(this::withdrawNumbered))
                   : withdrawCurrent(program, deviceIds);
       Roster roster = program.readRoster();
+      if (number != null) {
+        printLine("Enrolment " + number + " is " + ConflictCommands.describe(entries.get(0)) + ".");
+      }
       entries.forEach(entry -> printStandings(roster, entry));
       invitedIds.removeAll(listInvitedIds(invitations, roster));
       invitedIds.forEach(

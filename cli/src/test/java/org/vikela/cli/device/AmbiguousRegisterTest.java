@@ -65,7 +65,6 @@ class AmbiguousRegisterTest extends RegisterFixture {
     assertThat(getStanding("amina")).isEqualTo(Standing.RETIRED);
     assertThat(getStanding("relay")).isEqualTo(Standing.ENROLLED);
     assertThat(readInvitations()).map(card -> card.enrolment().deviceId()).containsExactly("juma");
-    options[1] = "--revoke-missing=joy";
     assertThat(runWithRegister("sync", register, options)).isZero();
     assertThat(output).contains("already revoked", "already retired", "Nothing to change");
   }

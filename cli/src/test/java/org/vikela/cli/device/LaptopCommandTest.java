@@ -147,7 +147,10 @@ class LaptopCommandTest {
     assertThat(runProgram(2, "facility", "add", headquarters, "ward", "chw-7"))
         .contains("--number");
     assertThat(runProgram(2, "keep", headquarters, "chw-7")).contains("2: 'Joy'");
-    runProgram(0, "revoke", headquarters, "chw-7", "--number", "2");
+    for (int runCount = 0; runCount < 2; runCount++) {
+      assertThat(runProgram(0, "revoke", headquarters, "chw-7", "--number", "2")).contains("'Joy'");
+    }
+    assertThat(runProgram(2, "keep", headquarters, "chw-7", "--number", "2")).contains("revoked");
     runProgram(0, "revoke", team, "chw-7");
 
     for (Path laptop : List.of(headquarters, team)) {

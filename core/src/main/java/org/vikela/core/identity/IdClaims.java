@@ -27,7 +27,11 @@ public record IdClaims(Roster roster) {
     String id = party.enrolment().deviceId();
     Member former = roster.findMember(party.index());
     Member present = findMember(id);
-    if (former != null && present != null && !hasSameOwner(former, present)) {
+    if (former != null
+        && present != null
+        && !hasSameOwner(former, present)
+        && roster.listEntries(present.index()).stream()
+            .noneMatch(entry -> hasSameOwner(former, entry.getMember()))) {
       throw new RequestRejectedException(
           Reason.CONFLICT,
           String.format(
@@ -63,7 +67,7 @@ public record IdClaims(Roster roster) {
     }
     List<Member> claims = listClaims(deviceId);
     claims.removeIf(claim -> claim.revoked() || !filter.test(claim));
-    if (claims.stream().map(claim -> describeOwner(claim.enrolment())).distinct().count() != 1) {
+    if (claims.isEmpty() || hasSeveralOwners(claims)) {
       throw new IllegalArgumentException(
           "device_id '"
               + deviceId
@@ -98,12 +102,10 @@ public record IdClaims(Roster roster) {
   boolean isAmbiguous(String deviceId) {
     List<Member> claims = listClaims(deviceId);
     return claims.size() > 1
-        && selectRightful(claims).stream()
+        && hasSeveralOwners(
+            selectRightful(claims).stream()
                 .filter(claim -> !claim.revoked())
-                .map(claim -> describeOwner(claim.enrolment()))
-                .distinct()
-                .count()
-            > 1;
+                .collect(Collectors.toList()));
   }
 
   /**
@@ -138,8 +140,25 @@ public record IdClaims(Roster roster) {
         String.join("/", enrolment.name(), enrolment.village(), enrolment.district()));
   }
 
+  /** An empty district matches any, since headquarters need not state one. */
   static boolean hasSameOwner(Member first, Member second) {
-    return describeOwner(first.enrolment()).equals(describeOwner(second.enrolment()));
+    Enrolment left = first.enrolment();
+    Enrolment right = second.enrolment();
+    return (left.district().isEmpty() || right.district().isEmpty())
+        ? describeOwner(left.withDistrict("")).equals(describeOwner(right.withDistrict("")))
+        : describeOwner(left).equals(describeOwner(right));
+  }
+
+  private static boolean hasSeveralOwners(List<Member> claims) {
+    return claims.stream()
+        .anyMatch(first -> claims.stream().anyMatch(second -> !hasSameOwner(first, second)));
+  }
+
+  /** Returns every enrolment of {@code deviceId}, in an order that no withdrawal changes. */
+  public List<Member> listNumberedClaims(String deviceId) {
+    List<Member> claims = listClaims(deviceId);
+    claims.sort(this::compareEnrolment);
+    return claims;
   }
 
   /** Returns the state of {@code deviceId} at each of its indexes, in the order of those. */

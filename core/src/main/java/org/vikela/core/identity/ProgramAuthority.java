@@ -223,9 +223,8 @@ public final class ProgramAuthority {
 
   /** Returns each enrolment of {@code id} that is in force: several only in a conflict. */
   public List<Member> listEnrolments(String id) {
-    List<Member> claims = new IdClaims(roster).listClaims(id);
+    List<Member> claims = new IdClaims(roster).listNumberedClaims(id);
     claims.removeIf(Member::revoked);
-    claims.sort(new IdClaims(roster)::compareEnrolment);
     return claims;
   }
 

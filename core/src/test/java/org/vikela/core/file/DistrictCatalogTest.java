@@ -27,6 +27,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.session.Session;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestNetwork;
@@ -188,6 +189,18 @@ class DistrictCatalogTest {
     amina.boot();
     network.runSessions(amina, juma);
     assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(message = "alerts of the new resident")
+  void workerWhoJoinsAVillageAfterItsChangeOfDistrictGetsItsAlert() {
+    sendAlert(siayaClinic, "cholera", new Audience(false, List.of("Sega")));
+    moveDevice(amina, "Busia");
+    moveDevice(juma, "Busia", "Sega");
+
+    network.runSessions(siayaClinic, office, amina, juma, office);
+
+    assertThat(listAlertTexts(juma)).as("alerts of the new resident").containsExactly("cholera");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.vikela.core.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,68 @@ class LaptopConflictTest {
     network.runFor(2 * Micros.DAY);
 
     assertThat(isWithdrawn(worker)).as("handset is stopped").isFalse();
+  }
+
+  @Test
+  void keptWorkerWithoutADistrictHasHerFacilityAndHerNotesAfterAMove() {
+    TestAuthority copy = laptop.copyLaptop("copy");
+    Enrolment grace = new Enrolment("grace", "Grace", "Kisian", false);
+    int formerIndex =
+        copy.enrollDevice(grace.withDistrict("Siaya"), DeviceSettings.DEFAULT).getIndex();
+    copy.getAuthority().addFacilityMembers("ward", List.of("grace"));
+    int keptIndex = laptop.enrollDevice(grace, DeviceSettings.DEFAULT).getIndex();
+    mergeLaptop(copy);
+
+    headquarters.keepEnrolment(headquarters.findMember(keptIndex));
+    headquarters.editMember(grace.withVillage("Maseno"));
+
+    assertThat(headquarters.getFacility("ward").facility().memberIndexes()).contains(keptIndex);
+    assertThatNoException()
+        .isThrownBy(
+            () ->
+                new IdClaims(headquarters.getRoster())
+                    .requireSameOwner(headquarters.findMember(formerIndex)));
+  }
+
+  @Test
+  @ExpectedToFail(message = "kept handset is revoked")
+  void lateEnrolmentThatACopyHasEditedCanBeKept() {
+    TestAuthority team = laptop.delegateLaptop("team", "");
+    TestAuthority copy = laptop.copyLaptop("copy");
+    team.enrollDevice(new Enrolment("mercy", "mercy", "Kisian", false), DeviceSettings.DEFAULT);
+    copy.getAuthority().getMerger().mergeRoster(team.getAuthority().getRoster().getLog());
+    copy.getAuthority().editMember(new Enrolment("mercy", "Mercy Otieno", "Kisian", false));
+    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
+    mergeLaptop(copy);
+
+    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
+
+    assertThat(headquarters.getMember("mercy").revoked()).as("kept handset is revoked").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(message = "village of both laptops")
+  void repairOfAVillageUndoesNoLaterMove() {
+    Enrolment amina = headquarters.getMember(worker.getDeviceId()).enrolment();
+    headquarters.editMember(
+        headquarters.getMember(nurse.getDeviceId()).enrolment().withVillage("Maseno"));
+    TestAuthority copy = laptop.copyLaptop("copy");
+    ProgramAuthority other = copy.getAuthority();
+    other.editMember(amina.withVillage("Butula"));
+    other.renameVillage(other.getVillageIndex("Maseno"), "Maseno Town");
+    headquarters.setSettings(new ProgramSettings(1_000_000));
+    headquarters.editMember(amina.withVillage("Maseno"));
+    Roster pushed = headquarters.getRoster();
+    headquarters.editMember(amina.withVillage("Butula"));
+    other.setSettings(new ProgramSettings(2_000_000));
+    other.getMerger().mergeRoster(pushed.getLog());
+    other.getMerger().repairRoster();
+
+    mergeLaptop(copy);
+
+    assertThat(headquarters.getMember(worker.getDeviceId()).enrolment().village())
+        .as("village of both laptops")
+        .isEqualTo("Butula");
   }
 
   private static boolean isWithdrawn(TestDevice device) {

@@ -63,6 +63,10 @@ final class InvitationEditor {
     usedSelectors.add(invitation.toCode().getSelector());
   }
 
+  boolean wasUninvited(String deviceId) {
+    return store.getSet().wasUninvited(deviceId);
+  }
+
   @Nullable Invitation removeInvitation(String deviceId) {
     return invitationsById.remove(resolveId(deviceId));
   }

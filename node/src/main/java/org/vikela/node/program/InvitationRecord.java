@@ -23,7 +23,7 @@ import org.vikela.core.wire.ByteWriter;
 record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> changeCounts) {
   private static final String FACILITY_PREFIX = "facility:";
 
-  /** A field that has only a count, which is odd while the facility is yet to be created. */
+  /** A field that has only a count, which is odd while {@link #isFacilityNew}. */
   private static final String NEW_FACILITY_PREFIX = "new_facility:";
 
   /** The value of a flag that is set. Any other is the empty string. */
@@ -82,7 +82,10 @@ record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> ch
     return invitation.enrolment().deviceId();
   }
 
-  /** Returns whether this laptop's key lacked the facility at the issue, and has not created it. */
+  /**
+   * Returns whether this laptop's key lacked the facility at the issue, and has not created it, or
+   * its id has come to name another one too.
+   */
   boolean isFacilityNew(String facilityId) {
     return changeCounts.getOrDefault(NEW_FACILITY_PREFIX + facilityId, 0) % 2 == 1;
   }

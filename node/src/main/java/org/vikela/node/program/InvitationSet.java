@@ -29,12 +29,14 @@ import org.vikela.core.wire.ByteWriter;
  * cancellation is final (journal/invitations-merge.md). Immutable.
  *
  * @param records by the symbols of each code that is not cancelled
- * @param cancelledCodes the symbols of the cancelled and replaced codes
+ * @param cancelledCodes the symbols of the cancelled and replaced codes, and each id that has lost
+ *     its invitation, after {@link #ID_PREFIX}
  */
 record InvitationSet(Map<String, InvitationRecord> records, Set<String> cancelledCodes) {
   static final InvitationSet EMPTY = new InvitationSet(Map.of(), Set.of());
 
   private static final int FORMAT = 1;
+  private static final String ID_PREFIX = "id:";
 
   private static final Comparator<InvitationRecord> ISSUE_ORDER =
       Comparator.comparingInt(InvitationRecord::rank)
@@ -116,6 +118,10 @@ record InvitationSet(Map<String, InvitationRecord> records, Set<String> cancelle
     return new InvitationSet(updated, cancelledCodes);
   }
 
+  boolean wasUninvited(String deviceId) {
+    return cancelledCodes.contains(ID_PREFIX + deviceId);
+  }
+
   /** Omits the records of {@code codes}, without cancelling them. */
   InvitationSet omitRecords(Set<String> codes) {
     if (codes.isEmpty()) {
@@ -168,6 +174,9 @@ record InvitationSet(Map<String, InvitationRecord> records, Set<String> cancelle
     Set<String> removedIds = new HashSet<>();
     removedByCode.values().forEach(removed -> removedIds.add(removed.enrolment().deviceId()));
     Set<String> cancelled = new HashSet<>(cancelledCodes);
+    Set<String> uninvitedIds = new HashSet<>(removedIds);
+    added.forEach(invitation -> uninvitedIds.remove(invitation.enrolment().deviceId()));
+    uninvitedIds.forEach(id -> cancelled.add(ID_PREFIX + id));
     Map<String, Integer> ranksById = new HashMap<>();
     int nextRank = 0;
     for (InvitationRecord record : records.values()) {

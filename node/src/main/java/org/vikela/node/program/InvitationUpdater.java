@@ -1,10 +1,12 @@
 package org.vikela.node.program;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.IdClaims;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Names;
 import org.vikela.core.identity.ProgramAuthority;
@@ -23,7 +25,25 @@ final class InvitationUpdater {
     this.next = next;
   }
 
-  Invitation updateInvitation(Invitation invitation) {
+  InvitationRecord updateRecord(InvitationRecord record) {
+    return record
+        .applyEdit(record.invitation(), updateInvitation(record.invitation()))
+        .setFacilitiesNew(this::mayMeanAnotherFacility, true);
+  }
+
+  /** Returns whether the change gives {@code id} a second facility, or closes one of several. */
+  private boolean mayMeanAnotherFacility(String id) {
+    List<Member> claims = new IdClaims(next.getRosterView()).listNumberedClaims(id);
+    return claims.size() > 1
+        && claims.stream()
+            .anyMatch(
+                claim -> {
+                  Member before = previous.findMember(claim.index());
+                  return before == null || before.revoked() != claim.revoked();
+                });
+  }
+
+  private Invitation updateInvitation(Invitation invitation) {
     String deviceId = invitation.enrolment().deviceId();
     Invitation kept =
         invitation.retainFacilities(id -> !Facilities.endsMembership(previous, next, id, deviceId));
@@ -60,7 +80,7 @@ final class InvitationUpdater {
         invited.deviceId(),
         mergeField.apply(Enrolment::name),
         mergeField.apply(Enrolment::village),
-        (before.publisher() == after.publisher() ? invited : after).publisher(),
+        invited.publisher() && (after.publisher() || !before.publisher()),
         mergeField.apply(Enrolment::district));
   }
 

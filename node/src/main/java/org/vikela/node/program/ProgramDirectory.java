@@ -226,7 +226,7 @@ public final class ProgramDirectory implements Closeable {
   public <T> T changeRoster(Function<ProgramAuthority, T> change) throws IOException {
     ProgramAuthority authority = loadAuthority();
     T result = change.apply(authority);
-    updateInvitations(new InvitationUpdater(readRoster(), authority)::updateInvitation);
+    updateRecords(new InvitationUpdater(readRoster(), authority)::updateRecord);
     saveRoster(authority, authority.encodeRoster());
     return result;
   }
@@ -244,7 +244,7 @@ public final class ProgramDirectory implements Closeable {
     if (authority.getMerger().getEntryCount() == previousCount) {
       return false;
     }
-    updateInvitations(new InvitationUpdater(readRoster(), authority)::updateInvitation);
+    updateRecords(new InvitationUpdater(readRoster(), authority)::updateRecord);
     writeRoster(authority, authority.encodeRoster());
     if (mergedCount > 0) {
       eventLog.accept(

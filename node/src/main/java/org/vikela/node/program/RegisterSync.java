@@ -205,6 +205,7 @@ public final class RegisterSync {
         planMissingInvitation(id, invitation);
       }
     }
+    unknownIds.removeIf(id -> trial.findMember(id) == null && invitations.wasUninvited(id));
     undecidedIds.removeAll(options.missingActions().keySet());
   }
 

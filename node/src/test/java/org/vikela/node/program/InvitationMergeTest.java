@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.vikela.core.identity.Enrolment;
+import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
 import org.vikela.core.testing.ExpectedToFail;
@@ -106,6 +107,35 @@ class InvitationMergeTest {
     assertThat(readRoster().findMember("ruth").enrolment().village())
         .as("village of the new worker")
         .isEqualTo("Kisiani");
+  }
+
+  @Test
+  void replacementGainsNoRightToPublish() throws IOException {
+    EnrolmentCode code = inviteReplacement(readRoster().findMember("amina").enrolment());
+    mergeChange(other -> other.editMember(new Enrolment("amina", "Amina", "Kisian", true)));
+
+    enrollDevice(code);
+
+    assertThat(readRoster().findMember("amina").enrolment().publisher()).isFalse();
+  }
+
+  @Test
+  void codeForAClosedFacilityJoinsNoKeptOneWithItsId() throws IOException {
+    ProgramAuthority other;
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      other = directory.loadAuthority();
+    }
+    Member kept = Facilities.createFacility(other, "dispensary", null, null, List.of("amina"));
+    program.changeRoster(
+        own -> Facilities.createFacility(own, "dispensary", null, "Butula", List.of("juma")));
+    EnrolmentCode code = inviteMember(RUTH, "dispensary");
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      directory.mergeRoster(merger -> merger.mergeRoster(other.getRoster().getLog()), line -> {});
+    }
+
+    program.changeRoster(own -> own.keepEnrolment(own.findMember(kept.index())));
+
+    assertRefused(code, Refusal.SERVER_FAILED);
   }
 
   @Test

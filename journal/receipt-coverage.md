@@ -10,7 +10,7 @@ keeps the union for each disk and stream. A note warns if its named holders are 
 | Option | Verdict |
 | --- | --- |
 | The first sequence from which the disk has every note | One expired note would leave all earlier ones uncovered for good. |
-| **Up to 16 missing runs below an anchor note** | One byte without gaps. The oldest run includes all earlier notes, which can only cause a false warning. |
+| **Up to 16 missing runs below an anchor note** | One byte without gaps. With more runs, [receipts state them in pages](bugs/old-notes-warn-after-many-expiries.md). |
 | A member names the disks whose feeds she has read | The list grows with turnover, and a restored disk repeats its change numbers. |
 | The sender asks the members about each warned note | A new topic that earlier releases do not relay, and a round trip of days. |
 

@@ -9,8 +9,8 @@ never got it.
 
 **Fix.** A member also reads a former member's feeds of notes and attachments, and the former member gets nothing. The member takes
 only what the sender has signed. Marks, deletions and decisions would let a dismissed nurse hide a referral from the colleagues, so
-a recovered note starts unread, and a forwarder may post it again. A retracted or corrected note is left out, as it would look
-valid without those facts. The copy gives no second receipt. A retired or replaced handset has no sessions, so its notes only warn.
+a recovered note starts unread, and a forwarder may post it again. A retracted note is left out, unless it is
+[a correction](recovery-skips-corrections.md). The copy gives no second receipt. A retired or replaced handset has no sessions, so its notes only warn.
 
 **Cost.** Two requests in each session with a former member, and one checkpoint for each. No format changes.
 

@@ -20,6 +20,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
@@ -30,6 +31,7 @@ import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
 import org.vikela.core.testing.TestInbox;
+import org.vikela.core.testing.TestStatuses;
 
 /** A delivered note has a surviving holder, or its sender has a warning. The inboxes decide. */
 class SurvivingHolderTest extends FacilityFixture {
@@ -138,6 +140,47 @@ class SurvivingHolderTest extends FacilityFixture {
     assertThat(isWarned(messageId)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredCorrectionMarksTheFirstVersionEvenIfItIsRetracted(boolean isRetracted) {
+    long firstId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, nightNurse);
+    if (isRetracted) {
+      network.runSessions(nightNurse, dayNurse);
+    }
+    NoteRequest request =
+        new NoteRequest(CLINIC, new byte[] {50}, Priority.ROUTINE, Micros.DAY, "", null)
+            .withCorrectedIds(List.of(firstId));
+    long correctionId = worker.call(services -> TestStatuses.sendSeenNote(services, request));
+    network.runSessions(worker, nightNurse);
+    Long retractionId = null;
+    if (isRetracted) {
+      retractionId = TestApp.retractNote(worker, correctionId, "wrong patient");
+      network.runSessions(worker, nightNurse);
+    }
+    network.runFor(30 * Micros.DAY);
+    members.remove(nightNurse);
+    removeMember(nightNurse, dayNurse, nightNurse);
+
+    network.runSessions(nightNurse, dayNurse);
+
+    assertThat(isHeldWhole(firstId)).isTrue();
+    assertThat(TestApp.getMessage(dayNurse, firstId).correctionId()).isEqualTo(correctionId);
+    assertThat(TestApp.getMessage(dayNurse, correctionId).retractionId()).isEqualTo(retractionId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 16, 17, 50})
+  void consecutiveReceiptsCoverTheNotesBetweenExpiredOnes(int expiredCount) {
+    assertThat(countWarningsAfterHandover(expiredCount)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(message = "warnings before 256 expired notes")
+  void receiptsCoverTheNotesBeforeHundredsOfExpiredOnes() {
+    assertThat(countWarningsAfterHandover(270)).as("warnings before 256 expired notes").isZero();
+  }
+
   @Test
   void successorsReceiptCoversALongHistoryAfterARestart() {
     List<Long> ids = new ArrayList<>();
@@ -220,6 +263,30 @@ class SurvivingHolderTest extends FacilityFixture {
     network.runFor(Micros.DAY);
 
     assertThat(TestApp.getOutboxEntry(worker, messageId).deleted()).isTrue();
+  }
+
+  /** Every second note expires. The successor then issues one receipt for each page of runs. */
+  private long countWarningsAfterHandover(int expiredCount) {
+    List<Long> ids = new ArrayList<>(List.of(sendNote("first")));
+    for (int index = 0; index < expiredCount; index++) {
+      sendNote(worker, "expires unseen", Priority.ROUTINE, Micros.SECOND);
+      ids.add(sendNote("referral " + index));
+      network.runFor(Micros.MINUTE);
+      network.runSessions(worker, dayNurse);
+    }
+    network.runSessions(dayNurse, nightNurse, worker);
+    network.runFor(30 * Micros.DAY);
+    addMember(newNurse);
+    network.runSessions(newNurse, dayNurse);
+    members.replaceAll(removed -> newNurse);
+    removeMember(dayNurse, worker, newNurse);
+    removeMember(nightNurse, worker, newNurse);
+    assertThat(ids).allMatch(this::isWarned);
+    for (int index = 0; index <= expiredCount / 12; index++) {
+      sendNote("next");
+      network.runSessions(worker, newNurse);
+    }
+    return ids.stream().filter(this::isWarned).count();
   }
 
   private void changeMembership(TestDevice nurse) {

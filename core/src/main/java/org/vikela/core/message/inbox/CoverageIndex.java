@@ -99,10 +99,13 @@ public final class CoverageIndex {
           changedKeys.add(computeKey(own));
         }
         if (stream.equals(own)) {
-          coverages.add(Coverage.create(null, header.sequence(), missing.toRanges()));
+          coverages.add(
+              Coverage.create(null, header.sequence(), missing.toRanges(), header.sequence()));
         } else if (Member.getGenerationOf(stream.senderIncarnation())
             == Member.getGenerationOf(own.senderIncarnation())) {
-          missing.findCoverage(stream.destinationIncarnation()).ifPresent(coverages::add);
+          missing
+              .findCoverage(stream.destinationIncarnation(), header.sequence())
+              .ifPresent(coverages::add);
         }
       }
     }

@@ -104,11 +104,11 @@ final class MissingSequences {
   }
 
   /** Returns the coverage up to the stream's last note, if it has one. */
-  Optional<Coverage> findCoverage(long destinationIncarnation) {
+  Optional<Coverage> findCoverage(long destinationIncarnation, long receiptSequence) {
     Coverage.Anchor anchor = new Coverage.Anchor(anchorId, destinationIncarnation);
     return anchorSequence == 0
         ? Optional.empty()
-        : Optional.of(Coverage.create(anchor, anchorSequence, toRanges()));
+        : Optional.of(Coverage.create(anchor, anchorSequence, toRanges(), receiptSequence));
   }
 
   /** A position with no entry is cancelled, or damage has destroyed its record. */

@@ -1,6 +1,7 @@
 package org.vikela.core.message.inbox;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.vikela.core.identity.Member;
@@ -12,7 +13,8 @@ import org.vikela.core.message.note.StreamId;
 
 /**
  * Reads the notes that a former member still has and this member lacks. Her marks, deletions and
- * decisions would spread to the colleagues, so a recovered note starts with none.
+ * decisions would spread to the colleagues, so a recovered note starts with none. It keeps the ids
+ * of its sender's retractions and corrections, as the session may end before those arrive.
  */
 final class RecoveredEntries implements FeedReader {
   /** More than one page of summaries. */
@@ -61,19 +63,25 @@ final class RecoveredEntries implements FeedReader {
     return sender != null;
   }
 
-  /** Without its facts, a retracted or corrected note would be shown as valid. */
+  /** A retracted note is needed only if it is a correction, since it marks the earlier versions. */
   private boolean isNeeded(InboxRecord record) {
     return record.isNote()
-        && record.facts().listSubjects(Fact.RETRACTED_BY).isEmpty()
-        && record.facts().listSubjects(Fact.CORRECTED_BY).isEmpty()
+        && (record.facts().listSubjects(Fact.RETRACTED_BY).isEmpty()
+            || !record.listCorrectedIds().isEmpty()
+            || record.requireNote().formIds().deprecatedDigest() != null)
         && !inbox.hasEntry(record.source(), record.sequence());
   }
 
   private static CopiedNote removeFacts(CopiedNote copy) {
     InboxRecord record = copy.record();
+    Facts kept = record.facts().isSet(Fact.RECEIVED) ? Facts.NONE.with(Fact.RECEIVED) : Facts.NONE;
+    for (Fact fact : List.of(Fact.RETRACTED_BY, Fact.CORRECTED_BY)) {
+      for (long id : record.facts().listSubjects(fact)) {
+        kept = kept.withVersion(fact, id, record.facts().getVersion(fact, id));
+      }
+    }
     return new CopiedNote(
-        record.withFacts(
-            record.facts().isSet(Fact.RECEIVED) ? Facts.NONE.with(Fact.RECEIVED) : Facts.NONE),
+        record.withFacts(kept),
         copy.header(),
         copy.content(),
         copy.gaps().stream()

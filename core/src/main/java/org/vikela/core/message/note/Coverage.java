@@ -3,6 +3,7 @@ package org.vikela.core.message.note;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -21,29 +22,52 @@ public record Coverage(@Nullable Anchor anchor, List<Long> runLengths) {
 
   static final int MAX_ENCODED_BYTES = 1_024;
 
-  /** The last of this many missing runs includes all earlier notes. */
+  /** The newest held runs of a disk that receipts state in turn, and that the sender keeps. */
+  public static final int MAX_HELD_RUN_COUNT = 256;
+
   private static final int MAX_MISSING_RUN_COUNT = 16;
+  private static final int NEWEST_RUN_COUNT = 4;
+  private static final int PAGE_SIZE = MAX_MISSING_RUN_COUNT - NEWEST_RUN_COUNT;
 
   /** A note, and the incarnation for which it was sealed when the disk got it. */
   public record Anchor(long messageId, long destinationIncarnation) {}
 
-  /** Returns the coverage of the sequences up to {@code anchorSequence} but {@code missing}. */
+  /**
+   * Returns the coverage of the sequences up to {@code anchorSequence} but {@code missing}. It
+   * states the newest held runs and one page of the older ones, and counts the others as missing.
+   *
+   * @param receiptSequence selects the page, so that consecutive receipts state all pages
+   */
   public static Coverage create(
-      @Nullable Anchor anchor, long anchorSequence, SequenceRanges missing) {
+      @Nullable Anchor anchor, long anchorSequence, SequenceRanges missing, long receiptSequence) {
+    Map<Long, Long> runs = missing.getRanges().headMap(anchorSequence, true).descendingMap();
+    int heldRunCount = Math.min(runs.size() + 1, MAX_HELD_RUN_COUNT);
+    int pageCount = Math.max(1, (heldRunCount - NEWEST_RUN_COUNT + PAGE_SIZE - 1) / PAGE_SIZE);
+    long page = receiptSequence % pageCount;
+    IntPredicate isStated =
+        index -> index < NEWEST_RUN_COUNT || (index - NEWEST_RUN_COUNT) / PAGE_SIZE == page;
     List<Long> lengths = new ArrayList<>();
     long top = anchorSequence;
-    for (Map.Entry<Long, Long> run :
-        missing.getRanges().headMap(anchorSequence, true).descendingMap().entrySet()) {
-      long last = Math.min(top, run.getValue());
-      lengths.add(top - last);
-      if (lengths.size() == 2 * MAX_MISSING_RUN_COUNT - 1) {
-        lengths.add(last);
-        break;
+    int runIndex = 0;
+    for (Map.Entry<Long, Long> run : runs.entrySet()) {
+      if (isStated.test(runIndex++)) {
+        long last = Math.min(top, run.getValue());
+        lengths.add(top - last);
+        lengths.add(last + 1 - run.getKey());
+      } else {
+        extendLastRun(lengths, top + 1 - run.getKey());
       }
-      lengths.add(last + 1 - run.getKey());
       top = run.getKey() - 1;
     }
+    if (!isStated.test(runIndex)) {
+      extendLastRun(lengths, top);
+    }
     return new Coverage(anchor, lengths);
+  }
+
+  private static void extendLastRun(List<Long> lengths, long addedLength) {
+    int lastIndex = lengths.size() - 1;
+    lengths.set(lastIndex, lengths.get(lastIndex) + addedLength);
   }
 
   /** Adds the held sequences to {@code held}. */

@@ -27,10 +27,8 @@ public final class HolderLog {
   /** A key is a stream, and a row lists holders with their ranges. */
   private static final Table COVERAGE_TABLE = new Table(1072, "holder_coverage");
 
-  /** These bound a row, whatever a peer states. What they drop can only cause a false warning. */
+  /** Bounds a row, whatever a peer states. What it drops can only cause a false warning. */
   private static final int MAX_HOLDER_COUNT = 2 * Facility.MAX_MEMBERS;
-
-  private static final int MAX_RANGE_COUNT = 256;
 
   private final Transaction transaction;
   private final Map<Integer, Long> incarnationsByDevice = new HashMap<>();
@@ -68,7 +66,7 @@ public final class HolderLog {
     Map<Holder, SequenceRanges> rangesByHolder = decodeRow(previous);
     SequenceRanges held = rangesByHolder.computeIfAbsent(holder, absent -> new SequenceRanges());
     coverage.addHeldSequences(anchor.sequence(), held);
-    while (held.getRanges().size() > MAX_RANGE_COUNT) {
+    while (held.getRanges().size() > Coverage.MAX_HELD_RUN_COUNT) {
       held.getRanges().pollFirstEntry();
     }
     rangesByHolder.keySet().removeIf(isLost);

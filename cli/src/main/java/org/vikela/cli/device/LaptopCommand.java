@@ -13,6 +13,7 @@ import org.vikela.core.identity.DelegationIssuer;
 import org.vikela.core.identity.Delegations;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
+import org.vikela.core.identity.Roster;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.node.program.LaptopDirectories;
 import org.vikela.node.program.ProgramDirectory;
@@ -136,11 +137,24 @@ final class LaptopCommand {
 
     @Override
     void runCommand(ProgramDirectory program) throws IOException {
-      Delegations delegations = program.readRoster().getDelegations();
-      int keptCount = program.changeRoster(authority -> revoke(authority, delegations));
+      Roster previous = program.readRoster();
+      int keptCount =
+          program.changeRoster(authority -> revoke(authority, previous.getDelegations()));
       printLine(
           "Laptop '%s' is revoked. Changes kept: %d. %s"
               .formatted(name, keptCount, ProgramCommand.PUSH_NOTICE));
+      for (String id : keptIds) {
+        if (isWithdrawn(previous, id) && isWithdrawn(program.readRoster(), id)) {
+          printLine(
+              "The phone of '%s' stays stopped. To enrol it again, run 'vikela program invite --replace'."
+                  .formatted(id));
+        }
+      }
+    }
+
+    private static boolean isWithdrawn(Roster roster, String deviceId) {
+      Member member = roster.findMember(deviceId);
+      return member != null && !member.isFacility() && member.revoked();
     }
 
     private int revoke(ProgramAuthority authority, Delegations before) {

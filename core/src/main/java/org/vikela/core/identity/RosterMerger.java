@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.vikela.core.identity.Villages.Village;
@@ -63,9 +64,14 @@ public final class RosterMerger {
    * members have, as far as this laptop may. Returns the ids of the facilities that got a new key.
    */
   public List<String> repairRoster() {
+    return repairRoster(deviceId -> {});
+  }
+
+  /** Also passes {@code revocationListener} the id of each void handset that it revokes. */
+  public List<String> repairRoster(Consumer<String> revocationListener) {
     new CollisionRepair(signer, members, allocator).repairCollisions();
     if (signer.findDelegation() == null) {
-      new VoidRepair(signer, members).withdrawRepeatedGrants();
+      new VoidRepair(signer, members).withdrawRepeatedGrants().forEach(revocationListener);
     }
     repairVillages();
     signMergedDevices();

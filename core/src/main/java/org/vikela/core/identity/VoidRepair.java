@@ -12,7 +12,9 @@ import java.util.function.Predicate;
  * whole of its index, so a later valid one, such as a countersignature, repeats them.
  */
 record VoidRepair(EntrySigner signer, MemberSigner members) {
-  void withdrawRepeatedGrants() {
+  /** Returns the ids of the devices whose current handset it has revoked. */
+  List<String> withdrawRepeatedGrants() {
+    List<String> revokedIds = new ArrayList<>();
     Roster roster = signer.getRoster();
     for (int index : new ArrayList<>(roster.getState().getContestedIndexes())) {
       MemberHistory history = roster.getHistory(index);
@@ -21,13 +23,14 @@ record VoidRepair(EntrySigner signer, MemberSigner members) {
       }
       if (history.getMember().isFacility()) {
         removeMembers(history);
-      } else {
-        revokeHandsets(history);
+      } else if (revokeHandsets(history).revoked() && !history.getMember().revoked()) {
+        revokedIds.add(history.getMember().enrolment().deviceId());
       }
     }
+    return revokedIds;
   }
 
-  private void revokeHandsets(MemberHistory history) {
+  private Member revokeHandsets(MemberHistory history) {
     SortedSet<Integer> generations = new TreeSet<>();
     for (RosterEntry cut : history.listCutEntries()) {
       int generation = cut.getMember().generation();
@@ -44,7 +47,8 @@ record VoidRepair(EntrySigner signer, MemberSigner members) {
         generations.add(generation);
       }
     }
-    members.signHandsets(history.getMember(), new HandsetStatement(generations, new TreeSet<>()));
+    return members.signHandsets(
+        history.getMember(), new HandsetStatement(generations, new TreeSet<>()));
   }
 
   private void removeMembers(MemberHistory history) {

@@ -240,7 +240,8 @@ public final class ProgramDirectory implements Closeable {
     ProgramAuthority authority = loadAuthority();
     int previousCount = authority.getMerger().getEntryCount();
     int mergedCount = merge.applyAsInt(authority.getMerger());
-    List<String> facilityIds = authority.getMerger().repairRoster();
+    List<String> revokedIds = new ArrayList<>();
+    List<String> facilityIds = authority.getMerger().repairRoster(revokedIds::add);
     if (authority.getMerger().getEntryCount() == previousCount) {
       return false;
     }
@@ -250,6 +251,11 @@ public final class ProgramDirectory implements Closeable {
       eventLog.accept(
           "Changes from other laptops that %s now has: %d. Back it up."
               .formatted(getRosterFile(directory), mergedCount));
+    }
+    for (String id : revokedIds) {
+      eventLog.accept(
+          "Warning: revoked the phone of '%s', whose enrolment by a revoked laptop is void. If the worker is honest, run 'vikela program invite --replace'; 'laptop revoke --keep' cannot restore the phone."
+              .formatted(id));
     }
     facilityIds.forEach(id -> eventLog.accept("Signed a new key for facility " + id + "."));
     return true;

@@ -1,0 +1,57 @@
+package org.vikela.cli.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.vikela.cli.VikelaCommand;
+import org.vikela.node.testing.TestProgram;
+
+/** A team's enrolments reach headquarters after it has revoked the team's laptop. */
+class LateEnrolmentTest {
+  @RegisterExtension final TestProgram program = new TestProgram();
+
+  @Test
+  void mergeAndKeepNameOnlyThePhoneThatIsRevoked(@TempDir Path scratch) throws IOException {
+    Path headquarters = program.getDirectory();
+    Path team = scratch.resolve("team");
+    Path copy = Files.createDirectory(scratch.resolve("copy"));
+    runProgram("laptop", "add", headquarters, "team", "--district", "Siaya", "--to", team);
+    for (String name : new String[] {"program.key", "roster.bin"}) {
+      Files.copy(headquarters.resolve(name), copy.resolve(name));
+    }
+    runProgram("enroll", team, "mercy", "joy", "--village", "Sega");
+    runProgram("merge", copy, team);
+    runProgram("edit", copy, "mercy", "--name", "Mercy Otieno");
+    runProgram("laptop", "revoke", headquarters, "team");
+
+    assertThat(runProgram("merge", headquarters, copy))
+        .contains("revoked the phone of 'mercy'", "invite --replace")
+        .doesNotContain("'joy'");
+    assertThat(runProgram("laptop", "revoke", headquarters, "team", "--keep", "mercy,joy"))
+        .contains("'mercy' stays stopped")
+        .doesNotContain("'joy'");
+    runProgram("enroll", headquarters, "mercy", "--replace");
+    assertThat(runProgram("list", headquarters))
+        .containsPattern("mercy.*enrolled")
+        .containsPattern("joy.*enrolled");
+  }
+
+  private static String runProgram(Object... arguments) {
+    String[] words =
+        Stream.concat(Stream.of("program"), Stream.of(arguments).map(Object::toString))
+            .toArray(String[]::new);
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    int status = VikelaCommand.createCommandLine().setOut(writer).setErr(writer).execute(words);
+    assertThat(status).as("%s", output).isZero();
+    return output.toString();
+  }
+}

@@ -18,10 +18,12 @@ import org.vikela.core.Services;
 import org.vikela.core.file.FileFixture.TestFile;
 import org.vikela.core.file.model.Alert;
 import org.vikela.core.file.model.Audience;
+import org.vikela.core.file.model.CatalogChange;
 import org.vikela.core.file.model.FileId;
 import org.vikela.core.file.model.FileInfo;
 import org.vikela.core.file.model.FileState;
 import org.vikela.core.file.model.PublishOptions;
+import org.vikela.core.identity.CatalogCut;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.kernel.RequestRejectedException.Reason;
@@ -233,6 +235,10 @@ class DistrictCatalogTest {
 
     network.runSessions(amina, siayaClinic);
     amina.boot();
+    assertThat(listAlertTexts(amina)).as("the notice of the withdrawal").hasSize(1);
+    amina.call(services -> services.files().getAlerts().markOpened(file.id().word0()));
+    network.runSessions(amina, juma);
+    amina.boot();
 
     assertThat(FileFixture.listRows(amina, FileFixture.PAGES)).as("the national page").hasSize(1);
     assertThat(listIds(amina)).isEmpty();
@@ -264,6 +270,95 @@ class DistrictCatalogTest {
       amina.boot();
     }
     assertThat(listIds(juma)).isEmpty();
+  }
+
+  @Test
+  void copyOfAWithdrawalIsListedDirectlyAfterItsOriginal() {
+    TestFile first = fixture.publishFile(siayaClinic, 1_000, "first.pdf");
+    TestFile second = fixture.publishFile(siayaClinic, 1_000, "second.pdf");
+    callFiles(siayaClinic, files -> files.withdrawFile(first.id()));
+    fixture.publishFile(siayaClinic, 1_000, "third.pdf");
+    callFiles(siayaClinic, files -> files.withdrawFile(second.id()));
+
+    network.runSessions(siayaClinic, juma, office, siayaClinic, amina);
+
+    for (TestDevice device : List.of(office, amina)) {
+      assertThat(device.read(Services::files).listChanges("siaya-clinic"))
+          .extracting(change -> change.kind() + " " + change.label())
+          .containsExactly(
+              "PUBLISH first.pdf",
+              "PUBLISH second.pdf",
+              "WITHDRAW first.pdf",
+              "WITHDRAW first.pdf",
+              "PUBLISH third.pdf",
+              "WITHDRAW second.pdf",
+              "WITHDRAW second.pdf");
+    }
+  }
+
+  @Test
+  void cutOfACopiedWithdrawalLeavesAMovedDeviceConfirmed() {
+    TestFile file = fixture.publishFile(siayaClinic, 1_000, "dosage.pdf");
+    TestFile other = fixture.publishFile(siayaClinic, 1_000, "rota.pdf");
+    network.runSessions(amina, siayaClinic, office);
+    moveDevice(amina, "Busia");
+    callFiles(siayaClinic, files -> files.withdrawFile(file.id()));
+    network.runSessions(siayaClinic, office, juma, amina);
+    authority.revokeDevice(siayaClinic);
+
+    for (boolean keepsWithdrawal : List.of(false, true, false)) {
+      authority.signCut(
+          siayaClinic,
+          office,
+          CatalogCut.State.SIGNED,
+          change -> keepsWithdrawal || change.kind() == CatalogChange.Kind.PUBLISH);
+      authority.pushRoster(amina, juma);
+      network.runSessions(amina, juma);
+
+      assertThat(getState(amina, file).isLive()).isEqualTo(!keepsWithdrawal);
+      assertThat(getInfo(amina, other).unconfirmed()).isFalse();
+    }
+  }
+
+  @Test
+  void movedDeviceHearsOfTheWithdrawalOfALaterVersion() {
+    TestFile first = fixture.publishFile(siayaClinic, 1_000, "dosage.pdf");
+    fixture.publishFile(siayaClinic, 1_000, "rota.pdf");
+    network.runSessions(amina, siayaClinic, office);
+    moveDevice(amina, "Busia");
+    fixture.publishFile(siayaClinic, 1_000, "dosage.pdf");
+    TestFile third = fixture.publishFile(siayaClinic, 1_000, "dosage.pdf");
+    network.runSessions(siayaClinic, office);
+    callFiles(office, files -> files.withdrawFile(third.id(), null, "Wrong dose"));
+
+    network.runSessions(office, juma, amina);
+
+    for (int bootCount = 0; bootCount < 2; bootCount++) {
+      assertThat(getState(amina, first)).isEqualTo(FileState.REPLACED);
+      assertThat(getState(amina, third)).isEqualTo(FileState.WITHDRAWN);
+      amina.boot();
+    }
+    assertThat(listIds(juma)).isEmpty();
+  }
+
+  @Test
+  void titlesAssignedToAnotherVillageLeaveRoomForARequest() {
+    siayaClinic.setSettings(FileFixture.createSettings(1_000 * CHUNK_BYTES));
+    siayaClinic.boot();
+    amina.setSettings(FileFixture.createSettings(20 * CHUNK_BYTES));
+    amina.boot();
+    for (int count = 0; count < 30; count++) {
+      TestFile file = fixture.publishFile(siayaClinic, CHUNK_BYTES);
+      callFiles(
+          siayaClinic, files -> files.assignFile(file.id(), new Audience(false, List.of("Yala"))));
+    }
+    network.runSessions(siayaClinic, amina, siayaClinic, amina);
+    TestFile video = fixture.publishFile(siayaClinic, 2 * CHUNK_BYTES);
+
+    requestFile(amina, video);
+    network.runSessions(siayaClinic, amina);
+
+    assertContent(amina, video);
   }
 
   @Test

@@ -1,8 +1,10 @@
 package org.vikela.core.file.catalog;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,6 +47,10 @@ public final class Catalog {
   private final Requirements requirements = new Requirements(titles, versions);
   private final Map<ScopeSet, TitleIndex> indexes = new HashMap<>();
   private final Map<FileId, List<HashedEntry>> pendingCopies = new HashMap<>();
+
+  /** The id and the district of each version that a replacement names. */
+  private final Set<List<Object>> districtSuccessors = new HashSet<>();
+
   private final Set<Scope> removedScopes = new HashSet<>();
   private long changeCount;
   private Consumer<Title> listener = title -> {};
@@ -163,6 +169,7 @@ public final class Catalog {
 
   /** Lowers the counter's records too, so that no retraction looks forgotten. */
   private void deleteLogs(Scope scope) {
+    retractionCounts.includeCopies(scope);
     for (Title title : titles) {
       if (title.getRetractionCount(scope) > 0) {
         retractionCounts.addRetractions(title, -title.getRetractionCount(scope));
@@ -341,7 +348,11 @@ public final class Catalog {
     if (entry.statement() instanceof TitleStatement statement) {
       Listing listing = Listing.fromStatement(log, statement, entry.expiryMicros());
       applyStatement(listing, hashed, hashed.getSequence(), changed);
+      retractionCounts.includeOriginal(listing);
       applyCopies(listing.getId(), changed);
+      if (listing.replacedBy() != null) {
+        applyCopies(listing.replacedBy(), changed);
+      }
     } else if (entry.statement() instanceof RetractionCopy copy) {
       FileId id = copy.retraction().descriptor().id();
       pendingCopies.computeIfAbsent(id, key -> new ArrayList<>()).add(hashed);
@@ -359,28 +370,45 @@ public final class Catalog {
     }
   }
 
-  /** Applies the copied retractions of title {@code id} whose district lists it on this device. */
-  private void applyCopies(FileId id, Set<Title> changed) {
-    Title title = findTitle(id);
-    List<HashedEntry> pending = pendingCopies.get(id);
-    for (int index = 0; title != null && pending != null && index < pending.size(); index++) {
-      HashedEntry hashed = pending.get(index);
-      RetractionCopy copy = (RetractionCopy) Objects.requireNonNull(hashed.entry().statement());
-      Listing listing = copy.toListing(hashed.log(), hashed.entry().expiryMicros());
-      if (title.getScopes().contains(listing.getScope())) {
-        pending.remove(index--);
-        if (!title.hasStatement(listing.getStatementKey())) {
-          applyStatement(listing, hashed, Integer.MAX_VALUE, changed);
+  /**
+   * Applies the copied retractions of title {@code firstId} and of its later versions, if their
+   * district lists the title on this device or names it as a successor.
+   */
+  private void applyCopies(FileId firstId, Set<Title> changed) {
+    Deque<FileId> ids = new ArrayDeque<>(List.of(firstId));
+    while (!ids.isEmpty()) {
+      FileId id = ids.pop();
+      List<HashedEntry> pending = pendingCopies.getOrDefault(id, List.of());
+      for (int index = 0; index < pending.size(); index++) {
+        HashedEntry hashed = pending.get(index);
+        RetractionCopy copy = (RetractionCopy) Objects.requireNonNull(hashed.entry().statement());
+        Listing listing = copy.toListing(hashed.log(), hashed.entry().expiryMicros());
+        Title title = findTitle(id);
+        if ((title != null && title.getScopes().contains(listing.getScope()))
+            || districtSuccessors.contains(List.of(id, listing.getScope()))) {
+          pending.remove(index--);
+          if (title == null || !title.hasStatement(listing.getStatementKey())) {
+            if (applyStatement(listing, hashed, Integer.MAX_VALUE, changed)) {
+              retractionCounts.excludeCopy(listing);
+            }
+            if (listing.replacedBy() != null) {
+              ids.add(listing.replacedBy());
+            }
+          }
         }
       }
     }
   }
 
-  private void applyStatement(
+  /** Returns whether the statement was added to a title. */
+  private boolean applyStatement(
       Listing listing, HashedEntry hashed, int sequence, Set<Title> changed) {
     if (!listing.getScope().equals(listing.signer().getScope())) {
       // The listing's devices would disagree on it, as only some of them replicate this log.
-      return;
+      return false;
+    }
+    if (listing.replacedBy() != null && !listing.getScope().isNational()) {
+      districtSuccessors.add(List.of(listing.replacedBy(), listing.getScope()));
     }
     if (listing.isRetracted()) {
       withdrawnTitles.onListingRetracted(listing, hashed.getHash());
@@ -388,10 +416,10 @@ public final class Catalog {
     if (listing.getPublisherIndex() == ownIndex) {
       ownVersions.addListing(listing, sequence, hashed.entry().expiryMicros());
     }
-    applyListing(listing, changed);
+    return applyListing(listing, changed);
   }
 
-  private void applyListing(Listing listing, Set<Title> changed) {
+  private boolean applyListing(Listing listing, Set<Title> changed) {
     FileDescriptor descriptor = listing.statement().descriptor();
     Title known = findTitle(descriptor.id().word0());
     Title title = known != null ? known : addTitle(descriptor);
@@ -407,7 +435,9 @@ public final class Catalog {
       scheduleExpiry(title);
       changed.add(title);
       assignments.addListing(title, listing);
+      return true;
     }
+    return false;
   }
 
   private Title addTitle(FileDescriptor descriptor) {

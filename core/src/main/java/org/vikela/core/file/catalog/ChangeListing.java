@@ -1,7 +1,9 @@
 package org.vikela.core.file.catalog;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +63,65 @@ public final class ChangeListing {
     }
     arrivals.sort(Comparator.comparingLong(Arrival::ageClockMicros));
     Map<FileId, String> names = new HashMap<>();
-    return arrivals.stream()
+    return placeCopiesAfterOriginals(arrivals).stream()
         .map(arrival -> describeEntry(arrival, names))
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /**
+   * Puts each {@link RetractionCopy} directly after its original, so that no prefix keeps only the
+   * copy. Both were signed in one step, which orders the earlier entries of their logs before them.
+   */
+  private static List<Arrival> placeCopiesAfterOriginals(List<Arrival> arrivals) {
+    Map<LogId, Deque<Arrival>> queues = new HashMap<>();
+    Map<Long, Arrival> originalsByKey = new HashMap<>();
+    Map<Long, Arrival> copiesByKey = new HashMap<>();
+    for (Arrival arrival : arrivals) {
+      queues.computeIfAbsent(arrival.entry().log(), log -> new ArrayDeque<>()).add(arrival);
+      Long key = findStatementKey(arrival);
+      if (key != null) {
+        (isCopy(arrival) ? copiesByKey : originalsByKey).putIfAbsent(key, arrival);
+      }
+    }
+    List<Arrival> ordered = new ArrayList<>();
+    for (Arrival arrival : arrivals) {
+      Long key = findStatementKey(arrival);
+      for (Arrival next : pollThrough(queues, copiesByKey.getOrDefault(key, arrival))) {
+        Arrival original = isCopy(next) ? originalsByKey.get(findStatementKey(next)) : null;
+        if (original != null) {
+          ordered.addAll(pollThrough(queues, original));
+        }
+        ordered.add(next);
+      }
+      ordered.addAll(pollThrough(queues, arrival));
+    }
+    return ordered;
+  }
+
+  /** Removes and returns the queued entries of the log of {@code last}, up to and including it. */
+  private static List<Arrival> pollThrough(Map<LogId, Deque<Arrival>> queues, Arrival last) {
+    Deque<Arrival> queue = Objects.requireNonNull(queues.get(last.entry().log()));
+    List<Arrival> polled = new ArrayList<>();
+    while (!queue.isEmpty()
+        && queue.getFirst().entry().getSequence() <= last.entry().getSequence()) {
+      polled.add(queue.removeFirst());
+    }
+    return polled;
+  }
+
+  private static boolean isCopy(Arrival arrival) {
+    return arrival.entry().entry().statement() instanceof RetractionCopy;
+  }
+
+  private static @Nullable Long findStatementKey(Arrival arrival) {
+    LogId log = arrival.entry().log();
+    LogEntry entry = arrival.entry().entry();
+    if (entry.statement() instanceof RetractionCopy copy) {
+      return copy.toListing(log, entry.expiryMicros()).getStatementKey();
+    } else if (entry.statement() instanceof TitleStatement statement) {
+      return Listing.fromStatement(log, statement, entry.expiryMicros()).getStatementKey();
+    }
+    return null;
   }
 
   /**

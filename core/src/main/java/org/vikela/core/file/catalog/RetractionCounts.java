@@ -1,6 +1,10 @@
 package org.vikela.core.file.catalog;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.vikela.core.identity.Scope;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.CounterRecord;
 import org.vikela.core.wire.ByteReader;
@@ -16,6 +20,10 @@ final class RetractionCounts {
 
   private final Kernel kernel;
   private final int[] counts = new int[BUCKET_COUNT];
+
+  /** The retractions that apply only through a {@link RetractionCopy}, by statement key. */
+  private final Map<Long, Listing> copiedByKey = new HashMap<>();
+
   private boolean saved;
 
   RetractionCounts(Kernel kernel) {
@@ -24,6 +32,28 @@ final class RetractionCounts {
 
   void addRetractions(Title title, int count) {
     addRetractions(title.getKey(), count);
+  }
+
+  /**
+   * Cancels the count of a retraction that a copy has added to its title. Whether a copy applies
+   * depends on other entries, so counting it would let a cut lower the counts.
+   */
+  void excludeCopy(Listing copied) {
+    copiedByKey.put(copied.getStatementKey(), copied);
+    addRetractions(copied.getId().word0(), -1);
+  }
+
+  /** Counts {@code original} if its copy was applied first, as its title then gains none. */
+  void includeOriginal(Listing original) {
+    if (copiedByKey.remove(original.getStatementKey()) != null) {
+      addRetractions(original.getId().word0(), 1);
+    }
+  }
+
+  /** Undoes {@link #excludeCopy} before all retractions of {@code scope} are subtracted. */
+  void includeCopies(Scope scope) {
+    new ArrayList<>(copiedByKey.values())
+        .stream().filter(copied -> copied.getScope().equals(scope)).forEach(this::includeOriginal);
   }
 
   /** Counts a suspended retraction too, so that a cut makes none look forgotten. */

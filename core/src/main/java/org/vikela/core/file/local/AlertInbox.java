@@ -135,6 +135,11 @@ public final class AlertInbox {
     }
   }
 
+  boolean hasUnopenedNotice(Title title) {
+    Mark mark = marks.findMark(title.getKey());
+    return mark != null && !mark.opened();
+  }
+
   List<AssignedItem> listItems() {
     return selectUnexpired(mark -> !mark.withdrawn()).stream()
         .map(

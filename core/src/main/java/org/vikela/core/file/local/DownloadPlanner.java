@@ -92,8 +92,7 @@ public final class DownloadPlanner {
     return !policy.usesCustody()
         || !title.isLive()
         || isNeeded(title)
-        || assignedTitles.isAssigned(title)
-        || quota.allowsPrefetch(title, promisedBytes);
+        || quota.allowsPrefetch(title, assignedTitles.isAssigned(title), promisedBytes);
   }
 
   /** Returns false once the title has ended or is whole, or the app no longer waits for it. */

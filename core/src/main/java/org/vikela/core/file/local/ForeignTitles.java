@@ -11,15 +11,17 @@ import org.vikela.core.identity.Scope;
 
 /**
  * Releases the titles of other districts, which a device has after a move or an import. It keeps
- * such a district's logs while it has a copy or an open request, so custody ends only by the rules
- * of {@link Custody}.
+ * such a district's logs while it has a copy, an open request or an unopened notice, so custody
+ * ends only by the rules of {@link Custody}.
  */
 final class ForeignTitles {
   private final Catalog catalog;
   private final Copies copies;
   private final Requests requests;
+  private final AlertInbox alerts;
 
-  ForeignTitles(Catalog catalog, Copies copies, Requests requests) {
+  ForeignTitles(Catalog catalog, Copies copies, Requests requests, AlertInbox alerts) {
+    this.alerts = alerts;
     this.catalog = catalog;
     this.copies = copies;
     this.requests = requests;
@@ -42,7 +44,7 @@ final class ForeignTitles {
     Copy copy = copies.findCopy(title);
     boolean isAwaited = requests.isOpen(title.getId());
     if (copy == null) {
-      return !isAwaited;
+      return !isAwaited && !alerts.hasUnopenedNotice(title);
     }
     copies.commitFlag(copy, Copy.Flag.VILLAGE_COPY, false);
     copies.commitFlag(copy, Copy.Flag.NEEDED, false);

@@ -109,7 +109,7 @@ public final class LocalFiles implements ContentWriter.Listener {
                 policy.usesCustody()
                     && !isHub.getAsBoolean()
                     && !catalog.getScopes().isForeign(title));
-    foreignTitles = new ForeignTitles(catalog, copies, requests);
+    foreignTitles = new ForeignTitles(catalog, copies, requests, alerts);
     FormArchiver formArchiver = new FormArchiver(forms, reader);
     endedCopies = new EndedCopies(catalog, copies, requests, assignedTitles, alerts, formArchiver);
     removals = new Removals(kernel, copies, custody, assignedTitles);

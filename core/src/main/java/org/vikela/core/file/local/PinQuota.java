@@ -16,6 +16,9 @@ final class PinQuota {
   /** Once pinned copies exceed this share, no download that nobody awaits may add to them. */
   private static final double PREFETCH_SHARE = 0.7;
 
+  /** The limit for titles assigned to other villages, which prefetched ones must not keep out. */
+  private static final double ASSIGNED_SHARE = 0.8;
+
   private final Copies copies;
   private final CacheKnowledge knowledge;
   private final long cacheBytes;
@@ -33,13 +36,14 @@ final class PinQuota {
   }
 
   /**
-   * Returns whether a title that no device is known to need may be downloaded. Without two other
+   * Returns whether a title that this device does not need may be downloaded. Without two other
    * custodians its copy cannot be evicted, so such copies must leave room for requests.
    */
-  boolean allowsPrefetch(Title title, long promisedBytes) {
+  boolean allowsPrefetch(Title title, boolean isAssigned, long promisedBytes) {
     return knowledge.getEvidence().listCustodians(title.getSlot()).size() >= Custody.CUSTODIAN_COUNT
         || knowledge.getDemand().hasOpenDemand(title.getSlot())
-        || hasRoomFor(promisedBytes, PREFETCH_SHARE);
+        || hasRoomFor(promisedBytes, PREFETCH_SHARE)
+        || (isAssigned && hasRoomFor(promisedBytes + title.getSizeBytes(), ASSIGNED_SHARE));
   }
 
   private boolean hasRoomFor(long addedBytes, double share) {

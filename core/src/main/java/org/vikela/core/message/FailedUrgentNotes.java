@@ -51,8 +51,7 @@ final class FailedUrgentNotes {
   }
 
   private boolean isSentAgain(OutboxEntry note) {
-    OutboxEntry resend = note.resentAs() == null ? null : log.findEntry(note.resentAs());
-    return resend != null && (resend.state() != OutboxState.CANCELLED || isSentAgain(resend));
+    return log.listResends(note).stream().anyMatch(next -> next.state() != OutboxState.CANCELLED);
   }
 
   private void recordState(long messageId, OutboxState state) {

@@ -54,6 +54,7 @@ public final class SentCorrections {
     this.transaction = transaction;
     this.membership = membership;
     this.log = log;
+    log.setOutstandingTest(this::isOutstanding);
   }
 
   /**
@@ -256,6 +257,27 @@ public final class SentCorrections {
       }
     }
     return currentVersions;
+  }
+
+  /**
+   * Returns whether {@code note} is an unconfirmed correction that {@code resend} takes elsewhere,
+   * while its own destination has, or may get, the outdated version.
+   */
+  private boolean isOutstanding(OutboxEntry note, OutboxEntry resend) {
+    Member destination = findDestination(note);
+    return (note.state() == OutboxState.SAVED || note.state() == OutboxState.EXPIRED_UNCONFIRMED)
+        && !note.isRecalled()
+        && !note.destination().revoked()
+        && !Objects.equals(destination, findDestination(resend))
+        && readIds(note.messageId(), CORRECTED_TAG).stream()
+            .map(log::findEntry)
+            .anyMatch(
+                old ->
+                    old != null
+                        && (old.state() == OutboxState.DELIVERED
+                            || old.state() == OutboxState.SAVED)
+                        && !old.isRecalled()
+                        && Objects.equals(destination, findDestination(old)));
   }
 
   private boolean hasDeliveredCorrection(OutboxEntry note) {

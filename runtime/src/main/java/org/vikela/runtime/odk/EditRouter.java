@@ -26,19 +26,19 @@ record EditRouter(Services services, Element edit, OutboxEntry original) {
   }
 
   /**
-   * Saves {@code request}, whose destination {@link #chooseDestination} has chosen, and returns its
-   * note. Each other destination that has the form gets the edit too, or a retraction if the edit
-   * moves the form.
+   * Saves {@code request}, whose destination {@link #chooseDestination} has chosen for {@code
+   * requested}, and returns its note. Each other destination that has the form gets the edit too,
+   * or a retraction if the edit moves the form.
    */
-  OutboxEntry sendEdit(NoteRequest request) {
+  OutboxEntry sendEdit(NoteRequest request, String requested) {
     Messages messages = services.messages();
     NoteRequest next = request.withCorrectedIds(List.of(original.messageId()));
-    if (changesDestination(request.destination())) {
+    if (changesDestination(requested)) {
       retractVersionsElsewhere(request.destination());
       return messages.send(next);
     }
     for (OutboxEntry version : listCurrentVersions()) {
-      if (version.state() != OutboxState.EXPIRED_UNCONFIRMED
+      if (hasUnexpiredVersion(getDestinationId(version))
           && !Submission.isAddressedTo(services, version, request.destination())) {
         // As resends, the notes do not replace each other, and later requests add files to all.
         long sentId =
@@ -49,6 +49,12 @@ record EditRouter(Services services, Element edit, OutboxEntry original) {
       }
     }
     return messages.send(next);
+  }
+
+  private boolean hasUnexpiredVersion(String destination) {
+    return services.messages().getCorrections().listValidVersions(original.messageId()).stream()
+        .filter(version -> version.state() != OutboxState.EXPIRED_UNCONFIRMED)
+        .anyMatch(version -> Submission.isAddressedTo(services, version, destination));
   }
 
   private static NoteRequest copyRequest(

@@ -117,7 +117,9 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         attemptCount == 0 ? null : messages.findFirstAnswer(createKey(attemptCount - 1));
     OutboxEntry latest = answer == null ? null : findLatestResend(messages, answer.messageId());
     if (answer == null || latest == null) {
-      return router == null ? messages.send(request) : router.sendEdit(request);
+      return router == null
+          ? messages.send(request)
+          : router.sendEdit(request, requestedDestination);
     } else if (messages.getCorrections().findReplacementId(latest.messageId()) != null) {
       // Collect's retry must not send the old answers after their correction.
       requireSameDocument(messages, answer, latest, request);

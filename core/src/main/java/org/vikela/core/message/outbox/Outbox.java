@@ -185,21 +185,20 @@ public final class Outbox {
       long extensionMicros,
       BiPredicate<Long, Member> isCorrespondent) {
     SentNote original = requireNote("resend_of", originalId);
-    // A resend follows the cancelled ones, so the chain of a note's resends stays linear.
-    List<OutboxEntry> resends = log.listResends(log.toEntry(original));
-    resends.removeIf(resend -> resend.state() != OutboxState.CANCELLED);
-    SentNote last =
-        resends.isEmpty()
-            ? original
-            : requireNote("resend_of", resends.get(resends.size() - 1).messageId());
-    Long resentAs = last.marks().resentAs();
-    if (resentAs != null) {
-      throw new RequestRejectedException(
-          RequestRejectedException.Reason.CONFLICT,
-          "resend_of "
-              + MessageIds.format(originalId)
-              + " was already sent again as "
-              + MessageIds.format(resentAs));
+    for (OutboxEntry resend : log.listResends(log.toEntry(original))) {
+      if (resend.state() != OutboxState.CANCELLED) {
+        throw new RequestRejectedException(
+            RequestRejectedException.Reason.CONFLICT,
+            "resend_of "
+                + MessageIds.format(originalId)
+                + " was already sent again as "
+                + MessageIds.format(resend.messageId()));
+      }
+    }
+    // A resend follows all earlier ones, so the chain of a note's resends stays linear.
+    SentNote last = original;
+    for (Long id = last.marks().resentAs(); id != null; id = last.marks().resentAs()) {
+      last = requireNote("resend_of", id);
     }
     int missingFieldMask =
         original.submission().erasedFieldMask() & ~InheritedField.computeMask(request.getContent());
@@ -467,6 +466,8 @@ public final class Outbox {
     Long resendOf = request.resendOf();
     if (!sameDestination
         || (resendOf != null
+            && !Objects.equals(
+                requireNote("resend_of", resendOf).marks().resentAs(), entry.messageId())
             && log.listResends(log.toEntry(requireNote("resend_of", resendOf))).stream()
                 .noneMatch(resend -> resend.messageId() == entry.messageId()))
         || entry.priority() != request.priority()

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
@@ -43,6 +44,7 @@ public final class OutboxLog {
   /** The row before the first entry holds the number of entries. */
   private static final byte[] COUNT_KEY = MessageTables.encodeKey(0);
 
+  private BiPredicate<OutboxEntry, OutboxEntry> outstandingTest = (note, resend) -> false;
   private final Kernel kernel;
   private final Transaction transaction;
   private final Membership membership;
@@ -240,17 +242,25 @@ public final class OutboxLog {
 
   /**
    * Returns the resends of {@code entry}, in order, up to the first that is not cancelled. The note
-   * has been sent again only if there is such a one.
+   * has been sent again only if there is such a one. Omits those that leave it outstanding.
    */
   public List<OutboxEntry> listResends(OutboxEntry entry) {
     List<OutboxEntry> resends = new ArrayList<>();
     OutboxEntry resend = entry.resentAs() == null ? null : findEntry(entry.resentAs());
     while (resend != null) {
-      resends.add(resend);
-      Long nextId = resend.state() == OutboxState.CANCELLED ? resend.resentAs() : null;
+      boolean omitted = outstandingTest.test(entry, resend);
+      if (!omitted) {
+        resends.add(resend);
+      }
+      Long nextId = omitted || resend.state() == OutboxState.CANCELLED ? resend.resentAs() : null;
       resend = nextId == null ? null : findEntry(nextId);
     }
     return resends;
+  }
+
+  /** Sets the test of whether a note's destination still needs it, despite a resend. */
+  public void setOutstandingTest(BiPredicate<OutboxEntry, OutboxEntry> test) {
+    outstandingTest = test;
   }
 
   /** Returns whether one note is known to repeat another's content. Either may be erased. */

@@ -82,6 +82,7 @@ final class InboxHistory extends FacilityFixture {
   private final List<Long> messageIds = new ArrayList<>();
   private final Map<Integer, Integer> retractedSerials = new HashMap<>();
   private final Set<Integer> correctionSerials = new HashSet<>();
+  private final Map<Integer, Long> correctedIdsBySerial = new HashMap<>();
   private final Set<Integer> decidedSerials = new HashSet<>();
   private final Set<Integer> damagedSerials = new HashSet<>();
   private final Map<TestDevice, Readers> readers = new HashMap<>();
@@ -316,6 +317,7 @@ final class InboxHistory extends FacilityFixture {
                                   ? request
                                   : request.withCorrectedIds(List.of(correctedId))))
               .messageId());
+      correctedIdsBySerial.put(messageIds.size() - 1, correctedId);
     } catch (RequestRejectedException e) {
       actions.add(Objects.requireNonNull(e.getMessage()).replaceAll("[0-9a-f]{16}", "ID"));
     }
@@ -325,7 +327,27 @@ final class InboxHistory extends FacilityFixture {
     if (isReferral(serial) && !retractedSerials.containsValue(serial)) {
       retractedSerials.put(messageIds.size(), serial);
       messageIds.add(TestApp.retractNote(worker, messageIds.get(serial), "wrong patient"));
+      recordVersionRetractions(serial);
     }
+  }
+
+  /** Retracting an undelivered correction also retracts other versions of its referral. */
+  private void recordVersionRetractions(int retractedSerial) {
+    for (int serial = 0, count = messageIds.size(); serial < count; serial++) {
+      Long retractionId = TestApp.getOutboxEntry(worker, messageIds.get(serial)).retractionId();
+      if (retractionId != null && !messageIds.contains(retractionId)) {
+        assertThat(findFirstVersion(messageIds.get(serial)))
+            .as("the referral of note %d after %s", serial, actions)
+            .isEqualTo(findFirstVersion(messageIds.get(retractedSerial)));
+        retractedSerials.put(messageIds.size(), serial);
+        messageIds.add(retractionId);
+      }
+    }
+  }
+
+  private long findFirstVersion(long messageId) {
+    Long correctedId = correctedIdsBySerial.get(findSerial(messageId));
+    return correctedId == null ? messageId : findFirstVersion(correctedId);
   }
 
   /** The worker, or her thief, avoids the members that would refuse the handset. */

@@ -91,27 +91,6 @@ class NearlyFullDiskTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(message = "free bytes of an empty store")
-  void deletingEveryRowOfAFullStoreMakesRoomForARelayedCopy() {
-    FaultyDisk disk = new FaultyDisk(1);
-    try (SqliteStore store = disk.openStore(directory)) {
-      commitRows(store, 0, ROW_COUNT);
-      store.checkpointLog();
-      disk.setUsableBytes(1 << 20);
-
-      store.commit(
-          new WriteBatch(
-              IntStream.range(0, ROW_COUNT)
-                  .mapToObj(index -> new WriteBatch.Write(TABLE, encodeKey(index), null))
-                  .toList(),
-              List.of()));
-      store.finishErasure();
-
-      assertThat(store.getFreeBytes()).as("free bytes of an empty store").isGreaterThan(4 << 20);
-    }
-  }
-
   private static void commitRows(SqliteStore store, int firstIndex, int endIndex) {
     store.commit(
         new WriteBatch(

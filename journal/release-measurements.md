@@ -81,3 +81,16 @@ and 9% more CPU than 0.5.0; that was not profiled. Its 24 h ratios are 0.928, 0.
 
 The four measurements of real nodes ran at the same time, each on eight cores of its own. Their notes are text and XML from a vocabulary of about 50 words, which favours compression.
 A run's `vikela send` is the median of nine, and its transfer the median of three.
+
+## After the fixes of receipts, custody and hubs
+
+One run of `simulate` on `scenario generate district --seed 34` at `9f9f29e5`, with the default seed and file scale, beside other work.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Urgent 24 h ratio | 0.927 | 0.928 |
+| Lost titles, violations | 0 | 0 |
+| Unmet requests of 4,179 | 522 to 532 over three seeds | 554 |
+| Control bytes of a session, p50 | | 7,071 |
+
+The fixes were not measured one by one. Stricter evidence of custody and the limit on unrequested downloads are the likely causes of the unmet requests.

@@ -7,13 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.testing.ExpectedToFail;
 
 class EvictionSpaceTest {
   private static final int ROW_COUNT = 800;
 
   @Test
-  @ExpectedToFail(message = "free bytes after the evictions")
   void evictingEveryRowRestoresTheRelayReserve(@TempDir Path directory) {
     FaultyDisk disk = new FaultyDisk(1);
     try (SqliteStore store = disk.openStore(directory)) {

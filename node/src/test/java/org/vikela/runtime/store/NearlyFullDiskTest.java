@@ -16,7 +16,6 @@ import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.Table;
 import org.vikela.core.platform.WriteBatch;
-import org.vikela.core.testing.ExpectedToFail;
 
 class NearlyFullDiskTest {
   private static final Table TABLE = Table.ofId(100);
@@ -65,7 +64,6 @@ class NearlyFullDiskTest {
   }
 
   @Test
-  @ExpectedToFail(message = "free bytes after the deletions")
   void erasingTwoFifthsOfAFullStoreMakesRoomForANote() {
     FaultyDisk disk = new FaultyDisk(1);
     try (SqliteStore store = disk.openStore(directory)) {

@@ -29,13 +29,16 @@ final class CommitLog implements Closeable {
   static final int MIN_FREE_BYTES = 32 << 10;
 
   /**
-   * On a full disk, the space that is kept for commits that delete chunk files, erase, repair, or
-   * start the device.
+   * On a full disk, the space that is kept for commits that delete more than they write, erase,
+   * repair, or start the device.
    */
   static final int RESERVE_BYTES = 128 << 10;
 
   private static final int MAX_TARGET_BYTES = 16 << 20;
   private static final int GROWTH_BYTES = 512 << 10;
+
+  /** The size of a full log whose target was never raised. */
+  static final int USUAL_BYTES = INITIAL_TARGET_BYTES + GROWTH_BYTES;
 
   /**
    * The size of a write becomes that of a page-cache folio, which some file systems write whole.
@@ -166,6 +169,18 @@ final class CommitLog implements Closeable {
       allocatedBytes = maxBytes;
       file.truncate(allocatedBytes);
     }
+  }
+
+  /**
+   * Durably returns {@code byteCount} bytes to the file system, and all above {@link #USUAL_BYTES}.
+   * Must follow {@link #restartLog} with no append in between.
+   */
+  void shrinkFile(int byteCount) throws IOException {
+    targetBytes = INITIAL_TARGET_BYTES;
+    long length = Math.min(USUAL_BYTES, allocatedBytes - byteCount) & -ZERO_BLOCK.length;
+    allocatedBytes = Math.min(allocatedBytes, Math.max(GROWTH_BYTES, length));
+    file.truncate(allocatedBytes);
+    file.syncContent();
   }
 
   /** Durably overwrites the records of earlier salts. Must directly follow {@link #restartLog}. */

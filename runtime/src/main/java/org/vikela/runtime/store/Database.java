@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.StoreKey;
@@ -34,6 +37,16 @@ final class Database implements Closeable {
 
   /** A checkpoint leaves this much free space, and this much old data, to the next erasure. */
   private static final int MAX_DEFERRED_SECTORS = 3 * MAX_REPLACED_SECTORS;
+
+  /** A compaction moves at least the largest node, a leaf with one blob. */
+  private static final int MIN_MOVED_SECTORS =
+      SectorMap.toSectors(SqliteStore.MIN_FILE_VALUE_BYTES) + 1;
+
+  /** A compaction vacates no range that has this many sectors for each free one. */
+  private static final int MAX_COPIES_PER_GAIN = 8;
+
+  /** A compaction ends after this many consecutive rounds that leave the file no shorter. */
+  private static final int MAX_COMPACTION_FAILURES = 3;
 
   private static final TreeUpdate.RowLoader NO_ROWS =
       key -> Row.create(key, null, Descriptor.NO_FILE);
@@ -219,18 +232,30 @@ final class Database implements Closeable {
     truncateFile(sectors.getEndSector());
     if (isSparse()) {
       // Half of the budget is left for the interior nodes above the moved ones.
-      int sectorLimit =
-          sectors.findTailStart(getReplacedSectorLimit() / 2, sectors.getUsedCount() * 3 / 2);
-      TreeUpdate update = createUpdate(List.of(), NO_ROWS).withSectorLimit(sectorLimit);
-      runTransaction(
-          () ->
-              header.createSuccessor(
-                  header.version(),
-                  header.logSalt(),
-                  update.applyRows(header, header.root(), Integer.MAX_VALUE)));
-      truncateFile(sectors.getEndSector());
+      moveTail(sectors.findTailStart(getReplacedSectorLimit() / 2, sectors.getUsedCount() * 3 / 2));
     }
     return fileSectorCount < previousSectorCount;
+  }
+
+  /**
+   * Durably shortens the file by {@code byteCount}, or as far as it can, and returns whether that
+   * was enough. If the free sectors are too scattered for the last nodes, it first vacates a range.
+   */
+  boolean compactFile(long byteCount) throws IOException {
+    int targetSectorCount = fileSectorCount - SectorMap.toSectors(byteCount);
+    truncateFile(sectors.getEndSector());
+    int shortestSectorCount = fileSectorCount;
+    int failureCount = 0;
+    while (fileSectorCount > targetSectorCount && failureCount < MAX_COMPACTION_FAILURES) {
+      if ((failureCount > 0 || countMovableSectors() < MIN_MOVED_SECTORS) && !vacateRange()) {
+        break;
+      }
+      moveTail(sectors.findTailStart(countMovableSectors(), sectors.getUsedCount()));
+      failureCount = fileSectorCount < shortestSectorCount ? 0 : failureCount + 1;
+      shortestSectorCount = Math.min(shortestSectorCount, fileSectorCount);
+    }
+    file.getHandle().syncContent();
+    return fileSectorCount <= targetSectorCount;
   }
 
   /**
@@ -284,6 +309,62 @@ final class Database implements Closeable {
     header = next;
     fileSectorCount = Math.max(fileSectorCount, sectors.getEndSector());
     sectors.endTransaction(true);
+  }
+
+  private int countMovableSectors() {
+    return Math.min(
+        getReplacedSectorLimit() / 2,
+        sectors.countFittingSectors(sectors.getUsedCount(), TreeBuilder.MAX_NODE_SECTORS));
+  }
+
+  /** Moves the nodes that extend past {@code startSector}, and truncates the file. */
+  private void moveTail(int startSector) throws IOException {
+    relocateNodes(node -> node.subtreeEndSector() > startSector);
+    truncateFile(sectors.getEndSector());
+  }
+
+  /** Moves the nodes out of the sparsest range. Returns false if that would gain too little. */
+  private boolean vacateRange() throws IOException {
+    int sectorCount = getReplacedSectorLimit() / 2;
+    int startSector = sectors.findSparsestRange(sectorCount, sectors.getUsedCount());
+    int endSector = Math.min(startSector + sectorCount, sectors.getUsedCount());
+    NodePointer root = header.root();
+    if (root == null
+        || sectors.countFreeSectors(startSector, endSector) < sectorCount / MAX_COPIES_PER_GAIN) {
+      return false;
+    }
+    Set<NodePointer> nodes = new HashSet<>();
+    collectNodes(root, file.getNode(root).getLevel(), startSector, endSector, nodes);
+    sectors.excludeRange(startSector, endSector);
+    relocateNodes(nodes::contains);
+    return true;
+  }
+
+  /** Adds to {@code nodes} those of a subtree that overlap a range, and their ancestors. */
+  private void collectNodes(
+      NodePointer pointer, int level, int startSector, int endSector, Set<NodePointer> nodes)
+      throws IOException {
+    int previousCount = nodes.size();
+    if (level > 0 && pointer.subtreeEndSector() > startSector) {
+      TreeNode node = file.getNode(pointer);
+      for (int index = 0; index < node.getEntryCount(); index++) {
+        collectNodes(node.getChild(index), level - 1, startSector, endSector, nodes);
+      }
+    }
+    if (nodes.size() > previousCount
+        || (pointer.sector() < endSector && pointer.getEndSector() > startSector)) {
+      nodes.add(pointer);
+    }
+  }
+
+  private void relocateNodes(Predicate<NodePointer> test) throws IOException {
+    TreeUpdate update = createUpdate(List.of(), NO_ROWS).withRelocation(test);
+    runTransaction(
+        () ->
+            header.createSuccessor(
+                header.version(),
+                header.logSalt(),
+                update.applyRows(header, header.root(), Integer.MAX_VALUE)));
   }
 
   private TreeUpdate createUpdate(List<StoreKey> sortedKeys, TreeUpdate.RowLoader loader) {

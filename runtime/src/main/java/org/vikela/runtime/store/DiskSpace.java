@@ -2,6 +2,7 @@ package org.vikela.runtime.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import org.vikela.runtime.store.port.DamagedFileException;
@@ -13,14 +14,23 @@ final class DiskSpace {
   /** File systems report ENOSPC with up to this much space still shown as usable. */
   static final long FULL_DISK_MARGIN_BYTES = 4 << 20;
 
-  private static final long FREE_BYTES_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Twice the space that a device keeps free of others' attachments. */
+  private static final long LOW_SPACE_BYTES = 32 << 20;
+
+  /** Deletions free this much before their records have used up the log's reserve. */
+  private static final long MIN_RECLAIMED_BYTES = CommitLog.RESERVE_BYTES / 2;
+
+  private static final long USABLE_BYTES_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final FilePort files;
   private final Path directory;
   private final RepairReserve reserve;
   private boolean keepsReserve;
-  private long freeBytes;
-  private long freeBytesExpiryNanos = System.nanoTime();
+  private long usableBytes;
+  private long usableBytesExpiryNanos = System.nanoTime();
+
+  /** The part of the deleted values and free sectors that the last compaction could not return. */
+  private long unreclaimedBytes;
 
   DiskSpace(FilePort files, Path directory) {
     this.files = files;
@@ -28,24 +38,64 @@ final class DiskSpace {
     reserve = new RepairReserve(files, directory);
   }
 
-  /** Asks the file system at most once a second, and subtracts the bytes written since. */
+  /** Returns the usable bytes, and those that {@link #reclaimSpace} is expected to add. */
   long getFreeBytes(Database database) {
-    if (System.nanoTime() - freeBytesExpiryNanos >= 0) {
-      long usableBytes = files.getUsableBytes(directory);
-      // Only a checkpoint can use the database's free sectors, and they may be too scattered for
-      // it.
-      freeBytes = usableBytes + Math.min(usableBytes, database.getReusableBytes());
-      freeBytesExpiryNanos = System.nanoTime() + FREE_BYTES_MAX_AGE_NANOS;
-    }
-    return Math.max(0, freeBytes);
+    long byteCount = getUsableBytes();
+    long scatteredBytes = Math.min(unreclaimedBytes, database.getReusableBytes());
+    // Only a checkpoint can use the sectors that a compaction left, and only for small nodes.
+    return byteCount
+        + database.getReusableBytes()
+        - scatteredBytes
+        + Math.min(byteCount, scatteredBytes);
   }
 
   void subtractBytes(int byteCount) {
-    freeBytes -= byteCount;
+    usableBytes -= byteCount;
   }
 
   void invalidateEstimate() {
-    freeBytesExpiryNanos = System.nanoTime();
+    usableBytesExpiryNanos = System.nanoTime();
+  }
+
+  /**
+   * If the disk is nearly full, returns the space of deleted values to the file system, once it is
+   * a fair share of what is usable. Otherwise it does no I/O. A failure changes no row.
+   */
+  void reclaimSpace(Entries entries) throws IOException {
+    if (getUsableBytes() >= LOW_SPACE_BYTES) {
+      unreclaimedBytes = 0;
+      return;
+    }
+    long garbageBytes = measureGarbageBytes(entries);
+    unreclaimedBytes = Math.min(unreclaimedBytes, garbageBytes);
+    if (garbageBytes - unreclaimedBytes < Math.max(MIN_RECLAIMED_BYTES, getUsableBytes() / 4)) {
+      return;
+    }
+    long reservedBytes = reserve.getLength();
+    CommitLog log = entries.getLog();
+    log.syncRecords();
+    try {
+      int loggedBytes = log.getUsedBytes();
+      claimReservedSpace(() -> entries.checkpointLog(List.of()));
+      log.shrinkFile(loggedBytes);
+      claimReservedSpace(
+          () -> {
+            Database database = entries.getDatabase();
+            boolean isEnough = database.compactFile(LOW_SPACE_BYTES);
+            unreclaimedBytes = isEnough ? 0 : database.getReusableBytes();
+          });
+    } catch (DiskFullException e) {
+      unreclaimedBytes = measureGarbageBytes(entries);
+      LoggerFactory.getLogger(DiskSpace.class)
+          .warn("The disk is too full to compact the store in {}", directory);
+    }
+    resizeReserve(
+        () ->
+            reserve.restoreFile(
+                reservedBytes,
+                entries.getDatabase().getRepairBytes(),
+                Math.max(CommitLog.USUAL_BYTES, log.getAllocatedBytes())));
+    invalidateEstimate();
   }
 
   /** Runs {@code operation}, and throws {@link DiskFullException} if it lacked space. */
@@ -87,14 +137,33 @@ final class DiskSpace {
 
   /** Extends the reserve, if it is enabled, to what a repair of {@code entries} would need. */
   void extendReserve(Entries entries) {
+    if (keepsReserve) {
+      resizeReserve(
+          () ->
+              reserve.extendFile(
+                  entries.getDatabase().getRepairBytes(), entries.getLog().getAllocatedBytes()));
+    }
+  }
+
+  private void resizeReserve(Operation resizer) {
     try {
-      if (keepsReserve) {
-        reserve.extendFile(
-            entries.getDatabase().getRepairBytes(), entries.getLog().getAllocatedBytes());
-      }
+      resizer.run();
     } catch (IOException e) {
       LoggerFactory.getLogger(DiskSpace.class)
           .warn("Cannot reserve space for repairs in {}: {}", directory, e.getMessage());
     }
+  }
+
+  /** Asks the file system at most once a second, and subtracts the bytes written since. */
+  private long getUsableBytes() {
+    if (System.nanoTime() - usableBytesExpiryNanos >= 0) {
+      usableBytes = files.getUsableBytes(directory);
+      usableBytesExpiryNanos = System.nanoTime() + USABLE_BYTES_MAX_AGE_NANOS;
+    }
+    return Math.max(0, usableBytes);
+  }
+
+  private static long measureGarbageBytes(Entries entries) throws IOException {
+    return entries.measureDeletedBytes() + entries.getDatabase().getReusableBytes();
   }
 }

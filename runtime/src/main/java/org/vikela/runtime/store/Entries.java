@@ -44,6 +44,11 @@ final class Entries implements Closeable {
 
   private final Map<StoreKey, Descriptor> fileRows = new HashMap<>();
 
+  /** Keys that the log deletes, and whose values {@link #deletedBytes} does not count yet. */
+  private final List<StoreKey> unmeasuredKeys = new ArrayList<>();
+
+  private long deletedBytes;
+
   private Set<StoreKey> loadedMirrorKeys = new TreeSet<>();
 
   /** Opens the files in {@code directory}. Call {@link #loadRows} next. */
@@ -187,6 +192,25 @@ final class Entries implements Closeable {
     return !log.hasRoom(byteCount, overrunBytes) || loggedRows.size() >= MAX_LOGGED_KEY_COUNT;
   }
 
+  /** Returns the size of the deleted values whose space the next checkpoint frees. */
+  long measureDeletedBytes() throws IOException {
+    for (int index = unmeasuredKeys.size() - 1; index >= 0; index--) {
+      Row row = database.findRow(unmeasuredKeys.get(index));
+      deletedBytes += row == null ? 0 : getStoredBytes(row.descriptor());
+      unmeasuredKeys.remove(index);
+    }
+    return deletedBytes;
+  }
+
+  /** Returns the size of the values in the log or the database that {@code rows} would delete. */
+  long measureDeletedBytes(List<Row> rows) throws IOException {
+    long byteCount = 0;
+    for (Row row : rows) {
+      byteCount += row.descriptor().isDeleted() ? getStoredBytes(findDescriptor(row.key())) : 0;
+    }
+    return byteCount;
+  }
+
   /** Applies {@code rows} in allocated log space, without a sync. */
   void appendRows(List<Row> rows) throws IOException {
     log.appendRows(rows).forEach(this::indexRow);
@@ -221,6 +245,8 @@ final class Entries implements Closeable {
       log.raiseTarget();
     }
     loggedRows.clear();
+    unmeasuredKeys.clear();
+    deletedBytes = 0;
     overridingRows.forEach(this::indexFile);
     log.restartLog(database.getLogSalt());
     database.maintainFile();
@@ -249,10 +275,17 @@ final class Entries implements Closeable {
     indexFile(row);
     if (!row.descriptor().isDeleted()) {
       loggedRows.put(row.key(), row.descriptor());
-    } else if (database.mayContain(row.key())) {
-      loggedRows.put(row.key(), Descriptor.DELETED);
-    } else {
-      loggedRows.remove(row.key());
+      return;
+    }
+    boolean mayBeInDatabase = database.mayContain(row.key());
+    Descriptor logged =
+        mayBeInDatabase
+            ? loggedRows.put(row.key(), Descriptor.DELETED)
+            : loggedRows.remove(row.key());
+    if (logged != null) {
+      deletedBytes += getStoredBytes(logged);
+    } else if (mayBeInDatabase) {
+      unmeasuredKeys.add(row.key());
     }
   }
 
@@ -295,6 +328,10 @@ final class Entries implements Closeable {
     return row.descriptor().isBlob()
         ? attachValue(row.key(), row.descriptor(), database.findBlob(row.descriptor()))
         : row;
+  }
+
+  private static int getStoredBytes(Descriptor descriptor) {
+    return hasLoggedValue(descriptor) ? descriptor.length() : 0;
   }
 
   private static boolean hasLoggedValue(Descriptor descriptor) {

@@ -53,7 +53,7 @@ final class Eraser {
       space.claimReservedSpace(() -> eraseValues(entries));
       isPending = false;
     } catch (DamagedFileException e) {
-      unreportedDamage = e;
+      deferDamage(e);
       return;
     } catch (DiskFullException e) {
       LoggerFactory.getLogger(Eraser.class)
@@ -64,7 +64,12 @@ final class Eraser {
     freeBytesAtFailure = isPending ? space.getFreeBytes(entries.getDatabase()) : -1;
   }
 
-  /** Throws, once, the damage that an erasure found, so that the device learns of the repair. */
+  /** Keeps {@code damage}, which was found after a commit had succeeded, for the next call. */
+  void deferDamage(DamagedFileException damage) {
+    unreportedDamage = damage;
+  }
+
+  /** Throws, once, the deferred damage, so that the device learns of the repair. */
   void reportDamage() throws DamagedFileException {
     DamagedFileException damage = unreportedDamage;
     if (damage != null) {

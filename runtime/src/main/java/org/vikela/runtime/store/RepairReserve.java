@@ -31,13 +31,36 @@ final class RepairReserve {
 
   /** Extends the file, as far as there is space, for a repair of the database and a checkpoint. */
   void extendFile(long repairBytes, long logBytes) throws IOException {
-    long spareBytes = files.getUsableBytes(directory) - MIN_USABLE_BYTES;
+    growFile(computeTargetBytes(repairBytes, logBytes), MIN_USABLE_BYTES);
+  }
+
+  /**
+   * Gives the file its {@code previousBytes} again, even from the last of the disk, but no more
+   * than {@link #extendFile} would.
+   */
+  void restoreFile(long previousBytes, long repairBytes, long logBytes) throws IOException {
+    long targetBytes = Math.min(previousBytes, computeTargetBytes(repairBytes, logBytes));
+    if (getLength() > targetBytes + BLOCK_BYTES) {
+      try (FilePort.Handle file = files.openFile(directory.resolve(FILE_NAME), true)) {
+        file.truncate(targetBytes);
+      }
+    } else if (getLength() < targetBytes) {
+      growFile(targetBytes, BLOCK_BYTES);
+    }
+  }
+
+  private static long computeTargetBytes(long repairBytes, long logBytes) {
+    return BASE_BYTES + repairBytes + 2 * logBytes;
+  }
+
+  private void growFile(long maxBytes, long minUsableBytes) throws IOException {
+    long spareBytes = files.getUsableBytes(directory) - minUsableBytes;
     if (spareBytes <= 0) {
       return;
     }
     try (FilePort.Handle file = files.openFile(directory.resolve(FILE_NAME), true)) {
       long length = file.getLength();
-      long targetBytes = Math.min(length + spareBytes, BASE_BYTES + repairBytes + 2 * logBytes);
+      long targetBytes = Math.min(length + spareBytes, maxBytes);
       // A file system that compresses would allocate nothing for zeros.
       Random random = new Random(length);
       for (; length < targetBytes; length += BLOCK_BYTES) {

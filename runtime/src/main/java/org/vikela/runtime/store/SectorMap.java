@@ -82,6 +82,17 @@ final class SectorMap {
     releasedCount += node.sectorCount();
   }
 
+  /** Keeps the transaction from allocating in a range, which it is about to vacate. */
+  void excludeRange(int startSector, int endSector) {
+    for (int sector = startSector; sector < endSector; sector++) {
+      if (!used.get(sector)) {
+        used.set(sector);
+        allocated.set(sector);
+        released.set(sector);
+      }
+    }
+  }
+
   /** Frees the transaction's released sectors if it {@code isCommitted}, or else its own. */
   void endTransaction(boolean isCommitted) {
     used.andNot(isCommitted ? released : allocated);
@@ -115,6 +126,44 @@ final class SectorMap {
       sector = used.previousSetBit(sector - 1);
     }
     return Math.max(sector, minSector);
+  }
+
+  int countFreeSectors(int startSector, int endSector) {
+    return endSector - startSector - used.get(startSector, endSector).cardinality();
+  }
+
+  /**
+   * Returns how many sectors of nodes fit in the free ranges below {@code endSector}, if each range
+   * has up to {@code wastedCount} left over.
+   */
+  int countFittingSectors(int endSector, int wastedCount) {
+    int count = 0;
+    for (int start = used.nextClearBit(0); start < endSector; ) {
+      int end = used.nextSetBit(start);
+      end = end < 0 ? endSector : Math.min(end, endSector);
+      count += Math.max(0, end - start - wastedCount);
+      start = end == endSector ? end : used.nextClearBit(end);
+    }
+    return count;
+  }
+
+  /**
+   * Returns the start of the range of {@code sectorCount} below {@code endSector} that has the most
+   * free sectors.
+   */
+  int findSparsestRange(int sectorCount, int endSector) {
+    int bestStart = 0;
+    int bestCount = 0;
+    int count = 0;
+    for (int sector = 0; sector < endSector; sector++) {
+      count += used.get(sector) ? 0 : 1;
+      count -= sector < sectorCount || used.get(sector - sectorCount) ? 0 : 1;
+      if (count > bestCount) {
+        bestCount = count;
+        bestStart = Math.max(0, sector + 1 - sectorCount);
+      }
+    }
+    return bestStart;
   }
 
   /** Returns the number of free sectors below {@code endSector} that may hold old data. */

@@ -148,6 +148,7 @@ public final class SqliteStore implements Store, AutoCloseable {
     }
     runOperation(
         () -> {
+          space.reclaimSpace(entries);
           for (Row row : List.copyOf(rows)) {
             rows.addAll(new RowMirrors(entries).listUpdates(row));
           }
@@ -161,7 +162,10 @@ public final class SqliteStore implements Store, AutoCloseable {
       entries.getLog().syncRecords();
       if (!rebuildRequired) {
         eraser.finishErasure(entries);
+        space.reclaimSpace(entries);
       }
+    } catch (DamagedFileException e) {
+      eraser.deferDamage(e);
     } catch (IOException e) {
       throw wrapFailure(directory, e);
     }
@@ -419,7 +423,12 @@ public final class SqliteStore implements Store, AutoCloseable {
     int recordBytes = LogRecord.computeMaxBytes(rows);
     prepareLog(recordBytes, logOverrunBytes);
     boolean requiresErasure = rows.contains(Eraser.REQUEST_ROW);
-    int reserveBytes = replacedFileIds.isEmpty() && !requiresErasure ? CommitLog.RESERVE_BYTES : 0;
+    boolean freesSpace =
+        requiresErasure
+            || !replacedFileIds.isEmpty()
+            || (!entries.getLog().hasAllocatedSpace(recordBytes + CommitLog.RESERVE_BYTES)
+                && entries.measureDeletedBytes(rows) > recordBytes);
+    int reserveBytes = freesSpace ? 0 : CommitLog.RESERVE_BYTES;
     if (usesReserve) {
       space.claimReservedSpace(() -> entries.getLog().allocateSpace(recordBytes));
       space.invalidateEstimate();

@@ -2,6 +2,7 @@ package org.vikela.runtime.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.platform.StoreKey;
 
@@ -21,7 +22,7 @@ final class TreeUpdate {
   private int keyIndex = -1;
   private byte @Nullable [] nextKey;
   private int maxReleasedSectors;
-  private int sectorLimit = Integer.MAX_VALUE;
+  private Predicate<NodePointer> relocationTest = node -> false;
 
   /** {@code keys} are distinct and ascending. */
   TreeUpdate(NodeFile file, List<StoreKey> keys, RowLoader loader) {
@@ -31,9 +32,9 @@ final class TreeUpdate {
     advanceKey();
   }
 
-  /** Makes the update also copy the nodes that extend past sector {@code limit}. */
-  TreeUpdate withSectorLimit(int limit) {
-    sectorLimit = limit;
+  /** Makes the update also copy the nodes that pass {@code test}, as their ancestors must. */
+  TreeUpdate withRelocation(Predicate<NodePointer> test) {
+    relocationTest = test;
     return this;
   }
 
@@ -117,7 +118,7 @@ final class TreeUpdate {
 
   private boolean isStale(NodePointer node, byte[] endKey) {
     return hasBudget()
-        && (node.subtreeEndSector() > sectorLimit
+        && (relocationTest.test(node)
             || (nextKey != null && KeyEncoding.compareKeys(nextKey, endKey) < 0));
   }
 

@@ -65,6 +65,16 @@ class MessageApiTest {
     assertThat(amina.getOutboxCount()).isZero();
   }
 
+  @Test
+  void bodyWithTooManyTokensIsRefusedBeforeItsTreeIsBuilt() throws Exception {
+    String body = "{\"attachments\":[" + "{},".repeat(100_000) + "{}]}";
+
+    Reply reply = amina.callApi("POST", "/v1/messages", body.getBytes(UTF_8));
+
+    assertThat(reply.getStatus()).isEqualTo(400);
+    assertThat(reply.getField("detail")).contains("16384 JSON tokens");
+  }
+
   @ParameterizedTest
   @CsvSource({"65536,201,saved", "65537,413,65536", "5000000,413,65536"})
   void bodyIsLimitedTo64KiB(int sizeBytes, int expectedStatus, String expectedText)

@@ -26,6 +26,9 @@ import org.vikela.core.kernel.Micros;
 
 /** The named values of a query string or a JSON body. Every error is a 400 that names the field. */
 public final class Fields {
+  /** Bounds a body's tree, which can take 30 times the heap of its text, to about 1 MB. */
+  private static final int MAX_TOKEN_COUNT = 16_384;
+
   private final JsonNode values;
   private final boolean numbersAreText;
 
@@ -231,9 +234,24 @@ public final class Fields {
 
   private static JsonNode readTree(byte[] body) {
     try {
+      requireFewTokens(body);
       return Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(body);
     } catch (IOException e) {
       throw createSyntaxError(e);
+    }
+  }
+
+  private static void requireFewTokens(byte[] body) throws IOException {
+    if (body.length <= MAX_TOKEN_COUNT) {
+      return;
+    }
+    try (JsonParser parser = Json.MAPPER.createParser(body)) {
+      for (int tokenCount = 1; parser.nextToken() != null; tokenCount++) {
+        if (tokenCount > MAX_TOKEN_COUNT) {
+          throw HttpException.createBadRequest(
+              "the request body has more than " + MAX_TOKEN_COUNT + " JSON tokens");
+        }
+      }
     }
   }
 

@@ -4,5 +4,5 @@
 - **Cause:** an entry states the whole of its index, so any later one of the programme's key repeated the handset or the membership.
 - **Fix:** `VoidRepair` revokes each handset whose first entry is void, and removes each member whom no valid entry added, at the revocation and at
   every merge. Voiding the repetition instead would not reach devices of 0.5.0.
-- **Cost:** `--keep` cannot revive such a handset. A name or village that was repeated stays.
+- **Cost:** A name or village that was repeated stays.
 - **Test:** `LaptopMergeTest.voidHandsetAndMembershipEndAlthoughCountersigned`.

@@ -19,7 +19,7 @@ class LateEnrolmentTest {
   @RegisterExtension final TestProgram program = new TestProgram();
 
   @Test
-  void mergeAndKeepNameOnlyThePhoneThatIsRevoked(@TempDir Path scratch) throws IOException {
+  void mergeNamesThePhoneThatItRevokesAndKeepRestoresIt(@TempDir Path scratch) throws IOException {
     Path headquarters = program.getDirectory();
     Path team = scratch.resolve("team");
     Path copy = Files.createDirectory(scratch.resolve("copy"));
@@ -33,12 +33,10 @@ class LateEnrolmentTest {
     runProgram("laptop", "revoke", headquarters, "team");
 
     assertThat(runProgram("merge", headquarters, copy))
-        .contains("revoked the phone of 'mercy'", "invite --replace")
+        .contains("revoked the phone of 'mercy'", "--keep mercy")
         .doesNotContain("'joy'");
     assertThat(runProgram("laptop", "revoke", headquarters, "team", "--keep", "mercy,joy"))
-        .contains("'mercy' stays stopped")
-        .doesNotContain("'joy'");
-    runProgram("enroll", headquarters, "mercy", "--replace");
+        .doesNotContain("stays stopped");
     assertThat(runProgram("list", headquarters))
         .containsPattern("mercy.*enrolled")
         .containsPattern("joy.*enrolled");

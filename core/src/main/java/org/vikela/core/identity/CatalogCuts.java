@@ -94,7 +94,7 @@ public final class CatalogCuts {
     RosterEntry withdrawal =
         standing == Standing.ENROLLED
             ? null
-            : roster.getHistory(index).findFirstWithdrawal(generation);
+            : roster.getHistory(index).getEnds().findFirstWithdrawal(generation);
     boolean withdrawnBeforeUpgrade = withdrawal != null && !withdrawal.statesHandsets();
     if (standing == Standing.REVOKED) {
       return withdrawnBeforeUpgrade && isRevocation(Objects.requireNonNull(withdrawal))

@@ -59,7 +59,7 @@ public final class DelegationIssuer {
       }
       keptCount += ids.size();
     }
-    new VoidRepair(signer, members).withdrawRepeatedGrants();
+    new VoidRepair(signer, members).repairRepeatedGrants();
     rotateFacilityKeys();
     return keptCount;
   }

@@ -19,9 +19,9 @@ public final class Delegations {
 
   private record Grant(Delegation delegation, RosterEntry entry) {}
 
-  /** {@code keptIds} is sorted. */
+  /** {@code keptIds} is sorted, and includes {@code laterKeptIds}, which no entry can void. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Revocation(List<RosterEntry> entries, long[] keptIds) {}
+  private record Revocation(List<RosterEntry> entries, long[] keptIds, Set<Long> laterKeptIds) {}
 
   private final List<RosterEntry> entries;
   private final Map<Long, Grant> grants = new HashMap<>();
@@ -98,6 +98,12 @@ public final class Delegations {
   boolean isCut(Member member, long entryId) {
     Revocation revocation = revocations.get(member.delegationId());
     return revocation != null && Arrays.binarySearch(revocation.keptIds(), entryId) < 0;
+  }
+
+  /** Returns whether a coordinator has kept {@code entry} after its signer's revocation. */
+  boolean isKeptLater(RosterEntry entry) {
+    Revocation revocation = revocations.get(entry.getMember().delegationId());
+    return revocation != null && revocation.laterKeptIds().contains(entry.getId());
   }
 
   /** Returns whether the signer of {@code member} may create its index, and so needs no anchor. */
@@ -189,12 +195,15 @@ public final class Delegations {
     }
     Set<Long> keptIds = new HashSet<>(firstKeptIds.isEmpty() ? Set.of() : firstKeptIds.get(0));
     firstKeptIds.forEach(keptIds::retainAll);
+    Set<Long> laterKeptIds = new HashSet<>();
     cutsById.values().stream()
         .filter(cut -> !cut.isFirst())
-        .forEach(cut -> keptIds.addAll(cut.keptIds()));
+        .forEach(cut -> laterKeptIds.addAll(cut.keptIds()));
+    keptIds.addAll(laterKeptIds);
     revocations.put(
         delegationId,
-        new Revocation(parts, keptIds.stream().mapToLong(id -> id).sorted().toArray()));
+        new Revocation(
+            parts, keptIds.stream().mapToLong(id -> id).sorted().toArray(), laterKeptIds));
   }
 
   private static DelegationCut getCut(RosterEntry entry) {

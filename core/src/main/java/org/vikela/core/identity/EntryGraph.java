@@ -89,11 +89,15 @@ final class EntryGraph {
    * {@code initial}. An entry without parents changes nothing by stating that value.
    */
   <T> List<T> listValues(Function<RosterEntry, T> field, T initial) {
+    return listValues(field, initial, false);
+  }
+
+  private <T> List<T> listValues(Function<RosterEntry, T> field, T initial, boolean latestWins) {
     if (heads.cardinality() == 1) {
       return List.of(field.apply(entries.get(heads.nextSetBit(0))));
     }
     List<T> values = entries.stream().map(field).collect(Collectors.toList());
-    BitSet changes = selectMaximal(entries.size(), findChanges(values, initial)::get);
+    BitSet changes = selectMaximal(entries.size(), findChanges(values, initial, latestWins)::get);
     return changes.isEmpty()
         ? List.of(initial)
         : select(changes).stream().map(field).collect(Collectors.toList());
@@ -101,7 +105,7 @@ final class EntryGraph {
 
   /** Returns the value of the latest of the concurrent changes. */
   <T> T getValue(Function<RosterEntry, T> field) {
-    return listValues(field, field.apply(entries.get(0))).get(0);
+    return listValues(field, field.apply(entries.get(0)), true).get(0);
   }
 
   /** Returns a flag for which, of concurrent changes, the one that clears it wins. */
@@ -122,7 +126,7 @@ final class EntryGraph {
   /** Returns the latest of the entries that change {@code flag} and that {@code filter} accepts. */
   List<RosterEntry> listLatestChanges(Predicate<RosterEntry> flag, Predicate<RosterEntry> filter) {
     BitSet changes =
-        findChanges(entries.stream().map(flag::test).collect(Collectors.toList()), false);
+        findChanges(entries.stream().map(flag::test).collect(Collectors.toList()), false, false);
     return select(
         selectMaximal(
             entries.size(), offset -> changes.get(offset) && filter.test(entries.get(offset))));
@@ -139,8 +143,11 @@ final class EntryGraph {
     return 0;
   }
 
-  /** An entry that joins branches changes nothing by repeating the latest change among them. */
-  private <T> BitSet findChanges(List<T> values, T initial) {
+  /**
+   * An entry that joins branches changes nothing by repeating the value of their latest changes. If
+   * those differ and {@code latestWins}, that is the value of the last in order.
+   */
+  private <T> BitSet findChanges(List<T> values, T initial, boolean latestWins) {
     BitSet changes = new BitSet();
     for (int offset = 0; offset < entries.size(); offset++) {
       boolean isChange = isChange(offset, values, initial);
@@ -148,6 +155,9 @@ final class EntryGraph {
         BitSet known = ancestors.get(offset);
         BitSet latest =
             selectMaximal(offset, earlier -> known.get(earlier) && changes.get(earlier));
+        if (latestWins && !latest.isEmpty()) {
+          latest.clear(0, latest.length() - 1);
+        }
         T value = values.get(offset);
         isChange =
             latest.isEmpty()

@@ -23,6 +23,7 @@ final class FacilityDraft {
   private boolean rotated;
   private boolean revoked;
   private boolean confirmed;
+  private boolean removesVoidMembers;
 
   /** Starts from {@code previous}, which has no {@link Member#facility} for a new facility. */
   FacilityDraft(Roster roster, Member previous) {
@@ -53,6 +54,12 @@ final class FacilityDraft {
       throw createError(device, "is not a member of");
     }
     rotated = true;
+  }
+
+  /** As {@link #removeMember}, but no person has decided it, so a later cut can undo it. */
+  void removeVoidMember(Member device) {
+    removeMember(device);
+    removesVoidMembers = true;
   }
 
   void moveMember(int formerIndex, Member device) {
@@ -130,7 +137,10 @@ final class FacilityDraft {
             ? FacilityKeys.createKeys(signer.getKeys(), member, recipients, previousKeys)
             : previousKeys.get(0);
     FieldWriter fields =
-        signer.createFields(member.index()).writeBoolean(RosterEntry.CONFIRMATION_TAG, confirmed);
+        signer
+            .createFields(member.index())
+            .writeBoolean(RosterEntry.CONFIRMATION_TAG, confirmed)
+            .writeBoolean(RosterEntry.VOID_MEMBERS_TAG, removesVoidMembers);
     List<Long> voidIds =
         listVoidKeyEntries().stream().map(RosterEntry::getId).collect(Collectors.toList());
     if (!voidIds.isEmpty()) {

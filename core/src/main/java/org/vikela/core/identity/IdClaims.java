@@ -141,7 +141,7 @@ public record IdClaims(Roster roster) {
   }
 
   /** An empty district matches any, since headquarters need not state one. */
-  static boolean hasSameOwner(Member first, Member second) {
+  public static boolean hasSameOwner(Member first, Member second) {
     Enrolment left = first.enrolment();
     Enrolment right = second.enrolment();
     return (left.district().isEmpty() || right.district().isEmpty())

@@ -47,11 +47,15 @@ final class MemberHistory {
   private final boolean isVoid;
 
   private final @Nullable LinkedEnd linkedEnd;
+  private final HandsetEnds ends;
   private final RosterEntry keyEntry;
   private final Member member;
 
   private MemberHistory(
-      List<RosterEntry> validEntries, List<RosterEntry> cutEntries, @Nullable LinkedEnd linkedEnd) {
+      List<RosterEntry> validEntries,
+      List<RosterEntry> cutEntries,
+      @Nullable LinkedEnd linkedEnd,
+      Predicate<RosterEntry> lapsedFilter) {
     this.linkedEnd = linkedEnd;
     this.cutEntries = cutEntries;
     isVoid = validEntries.isEmpty();
@@ -61,6 +65,7 @@ final class MemberHistory {
         new EntryGraph(
             entries.stream().filter(isFirstClaim).collect(Collectors.toList()),
             isVoid ? List.of() : cutEntries);
+    ends = new HandsetEnds(graph.listEntries(), lapsedFilter);
     otherClaims = validEntries.stream().filter(isFirstClaim.negate()).collect(Collectors.toList());
     keyEntry =
         entries.get(0).getMember().isFacility()
@@ -95,9 +100,16 @@ final class MemberHistory {
         cutEntries.add(entry);
       }
     }
+    Predicate<RosterEntry> lapsedFilter =
+        revocation ->
+            revocation.findVoidEnrolmentId() != null
+                && entries.stream()
+                    .filter(
+                        entry -> Objects.equals(entry.getId(), revocation.findVoidEnrolmentId()))
+                    .anyMatch(delegations::isKeptLater);
     return validEntries.isEmpty() && cutEntries.isEmpty()
         ? null
-        : new MemberHistory(validEntries, cutEntries, linkedEnd);
+        : new MemberHistory(validEntries, cutEntries, linkedEnd, lapsedFilter);
   }
 
   private static List<Member> listUnknownMembers(List<RosterEntry> entries, RosterEntry signed) {
@@ -114,6 +126,10 @@ final class MemberHistory {
 
   EntryGraph getGraph() {
     return graph;
+  }
+
+  HandsetEnds getEnds() {
+    return ends;
   }
 
   /** Returns the latest entry with the current keys of the handset or the facility. */
@@ -140,7 +156,10 @@ final class MemberHistory {
       Predicate<RosterEntry> isOwn = entry -> isSameClaim(entry, first);
       claims.add(
           new MemberHistory(
-              remaining.stream().filter(isOwn).collect(Collectors.toList()), List.of(), null));
+              remaining.stream().filter(isOwn).collect(Collectors.toList()),
+              List.of(),
+              null,
+              ends.lapsedFilter()));
       remaining.removeIf(isOwn);
     }
     return List.copyOf(claims);
@@ -220,7 +239,24 @@ final class MemberHistory {
   }
 
   Standing getStanding(long generation) {
-    Standing own = getOwnStanding(generation);
+    return getStanding(generation, ends);
+  }
+
+  /**
+   * Returns the standing that no cut can undo without also voiding what the key with {@code
+   * delegationId} signs next.
+   */
+  Standing getUnconditionalStanding(long generation, long delegationId) {
+    Predicate<RosterEntry> isConditional =
+        entry ->
+            entry.findVoidEnrolmentId() != null
+                || (entry.getMember().isDelegated()
+                    && entry.getMember().delegationId() != delegationId);
+    return getStanding(generation, new HandsetEnds(graph.listEntries(), isConditional));
+  }
+
+  private Standing getStanding(long generation, HandsetEnds stated) {
+    Standing own = getOwnStanding(generation, stated);
     return linkedEnd == null
             || generation != keyEntry.getMember().generation()
             || own == Standing.REVOKED
@@ -239,7 +275,7 @@ final class MemberHistory {
             entry.getMember().isFacility() || !getEnrolment(entry).deviceId().equals(deviceId));
     for (RosterEntry handset : entries) {
       if (handset.getKeys().getId() == keys.getId()) {
-        MemberHistory claim = new MemberHistory(entries, List.of(), null);
+        MemberHistory claim = new MemberHistory(entries, List.of(), null, ends.lapsedFilter());
         RosterEntry end = claim.findWithdrawal(handset);
         boolean revoked = claim.getStanding(handset.getMember().generation()) == Standing.REVOKED;
         return end == null
@@ -250,31 +286,26 @@ final class MemberHistory {
     return null;
   }
 
-  private Standing getOwnStanding(long generation) {
+  private Standing getOwnStanding(long generation, HandsetEnds stated) {
     if (findHandsetEntry(generation, entry -> true) == null) {
       return Standing.UNVERIFIED;
     } else if (isVoid
         || listGeneration(graph.listEntries(), generation).isEmpty()
-        || findEnd(generation, RosterEntry::listRevokedGenerations) != null) {
+        || stated.findRevocation(generation) != null) {
       return Standing.REVOKED;
-    } else if (findEnd(generation, RosterEntry::listRetiredGenerations) != null
-        || !otherClaims.isEmpty()) {
+    } else if (stated.findRetirement(generation) != null || !otherClaims.isEmpty()) {
       return Standing.RETIRED;
     } else if (generation < keyEntry.getMember().generation()) {
       return Standing.REPLACED;
     }
-    // An entry can repeat an end whose own entry is missing.
-    return listGeneration(graph.listEntries(), generation).stream()
-            .anyMatch(entry -> entry.getMember().revoked())
-        ? Standing.RETIRED
-        : Standing.ENROLLED;
+    return stated.hasRepeatedEnd(generation) ? Standing.RETIRED : Standing.ENROLLED;
   }
 
   /** Returns the valid entry that best proves the end of the handset of {@code handsetEntry}. */
   @Nullable RosterEntry findWithdrawal(RosterEntry handsetEntry) {
     int generation = handsetEntry.getMember().generation();
-    RosterEntry revocation = findEnd(generation, RosterEntry::listRevokedGenerations);
-    RosterEntry retirement = findEnd(generation, RosterEntry::listRetiredGenerations);
+    RosterEntry revocation = ends.findRevocation(generation);
+    RosterEntry retirement = ends.findRetirement(generation);
     if (!otherClaims.isEmpty()) {
       return isSameClaim(handsetEntry, keyEntry) ? otherClaims.get(0) : keyEntry;
     } else if (revocation != null || retirement != null) {
@@ -287,18 +318,6 @@ final class MemberHistory {
         : null;
   }
 
-  /** Returns the first entry that revoked or replaced the handset with {@code generation}. */
-  @Nullable RosterEntry findFirstWithdrawal(long generation) {
-    for (RosterEntry entry : graph.listEntries()) {
-      Member stated = entry.getMember();
-      if (stated.generation() > generation
-          || (stated.generation() == generation && stated.revoked())) {
-        return entry;
-      }
-    }
-    return findEnd(generation, RosterEntry::listRevokedGenerations);
-  }
-
   /** Returns how many handsets were withdrawn. More entries never lower it. */
   int countWithdrawnHandsets() {
     long keyCount =
@@ -309,7 +328,9 @@ final class MemberHistory {
             .count();
     return member.isFacility()
         ? (int) keyCount
-        : (int) Math.max(keyCount, member.generation() + 1) - (member.revoked() ? 0 : 1);
+        : (int) Math.max(keyCount, member.generation() + 1)
+            - (member.revoked() ? 0 : 1)
+            + ends.countLapsedRevocations();
   }
 
   /**
@@ -328,15 +349,6 @@ final class MemberHistory {
                     && (entry.isConfirmation() || entry.getId() == enrolment.getId()));
     unseen.removeIf(isCurrent);
     return unseen;
-  }
-
-  /** Returns the first entry that lists {@code generation} among its {@code endedGenerations}. */
-  private @Nullable RosterEntry findEnd(
-      long generation, Function<RosterEntry, Set<Integer>> endedGenerations) {
-    return graph.listEntries().stream()
-        .filter(entry -> endedGenerations.apply(entry).contains((int) generation))
-        .findFirst()
-        .orElse(null);
   }
 
   private @Nullable RosterEntry findFacilityEntry(Member stated) {

@@ -2,6 +2,7 @@ package org.vikela.core.identity;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Villages.Village;
@@ -112,11 +113,37 @@ final class MemberSigner {
     }
     Member member =
         signer.createMember(previous.index(), villageIndex, generation + 1, false, enrolment, null);
-    return signWithdrawal(member, keys, member.version(), HandsetStatement.EMPTY, true);
+    return signWithdrawal(member, keys, member.version(), HandsetStatement.EMPTY, true, null);
+  }
+
+  /**
+   * Returns the standing that a withdrawal by this key must exceed to be worth an entry. A replaced
+   * handset that any key has retired counts as retired, so that no revocation includes it.
+   */
+  Standing getUnconditionalStanding(Member device, int generation) {
+    MemberHistory history = roster.getHistory(device.index());
+    Delegation delegation = signer.findDelegation();
+    return generation < device.generation() && history.getStanding(generation) == Standing.RETIRED
+        ? Standing.RETIRED
+        : history.getUnconditionalStanding(generation, delegation == null ? 0 : delegation.id());
   }
 
   /** Repeats the state of {@code device} with {@code handsets}, unless that names none. */
   Member signHandsets(Member device, HandsetStatement handsets) {
+    return signHandsets(device, handsets, null);
+  }
+
+  /** Revokes the handset of {@code voidEnrolment} until a later cut keeps that entry. */
+  void signConditionalRevocation(RosterEntry voidEnrolment) {
+    Member handset = voidEnrolment.getMember();
+    signHandsets(
+        roster.getHistory(handset.index()).getMember(),
+        new HandsetStatement(new TreeSet<>(List.of(handset.generation())), new TreeSet<>()),
+        voidEnrolment.getId());
+  }
+
+  private Member signHandsets(
+      Member device, HandsetStatement handsets, @Nullable Long voidEnrolmentId) {
     if (handsets.equals(HandsetStatement.EMPTY)) {
       return device;
     }
@@ -137,7 +164,8 @@ final class MemberSigner {
         handset.getKeys(),
         handset.getHandsetVersion(),
         handsets,
-        endsCurrent && !device.revoked());
+        endsCurrent && !device.revoked(),
+        voidEnrolmentId);
   }
 
   Member signFacility(FacilityDraft draft) {
@@ -176,10 +204,12 @@ final class MemberSigner {
       PublicKeys keys,
       long handsetVersion,
       HandsetStatement handsets,
-      boolean excludesKey) {
+      boolean excludesKey,
+      @Nullable Long voidEnrolmentId) {
     FieldWriter fields =
         createFields(member.index(), handsetVersion)
             .writeFields(RosterEntry.HANDSETS_TAG, handsets.encode())
+            .writeOptionalLong(RosterEntry.VOID_ENROLMENT_TAG, voidEnrolmentId)
             .writeOptionalLong(
                 RosterEntry.SIGNING_TIME_TAG, wallClock == null ? null : wallClock.getAsLong());
     appendEntry(member, keys, fields);

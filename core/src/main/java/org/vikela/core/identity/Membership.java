@@ -77,11 +77,13 @@ public final class Membership {
   /** Returns whether the programme's key has revoked this handset, which no cut can undo. */
   public boolean isFinallyRevoked() {
     Member self = getSelf();
-    return revokedHandsets.containsHandset(self.index(), self.getFirstIncarnation())
+    return (revokedHandsets.containsHandset(self.index(), self.getFirstIncarnation())
+            && roster.getStanding(self.index(), self.generation()) != Standing.REVOKED)
         || roster.listEntries(self.index()).stream()
             .anyMatch(
                 entry ->
                     !entry.getMember().isDelegated()
+                        && entry.findVoidEnrolmentId() == null
                         && entry.listRevokedGenerations().contains(self.generation()));
   }
 

@@ -297,7 +297,7 @@ public final class ProgramAuthority {
   public Member revokeEnrolment(Member member) {
     if (!member.isFacility()) {
       SortedSet<Integer> generations = listReplacedGenerations(member, Standing.REPLACED);
-      if (roster.getStanding(member.index(), member.generation()) != Standing.REVOKED
+      if (members.getUnconditionalStanding(member, member.generation()) != Standing.REVOKED
           || roster.getHistory(member.index()).needsWithdrawal()) {
         generations.add(member.generation());
       }
@@ -331,7 +331,8 @@ public final class ProgramAuthority {
       return revokeEnrolment(member);
     }
     SortedSet<Integer> generations = new TreeSet<>();
-    if (!member.revoked() || roster.getHistory(member.index()).needsWithdrawal()) {
+    if (members.getUnconditionalStanding(member, member.generation()) == Standing.ENROLLED
+        || roster.getHistory(member.index()).needsWithdrawal()) {
       generations.add(member.generation());
     }
     return members.signHandsets(member, new HandsetStatement(new TreeSet<>(), generations));
@@ -347,7 +348,7 @@ public final class ProgramAuthority {
 
   private SortedSet<Integer> listReplacedGenerations(Member device, Standing standing) {
     return IntStream.range(0, device.generation())
-        .filter(generation -> roster.getStanding(device.index(), generation) == standing)
+        .filter(generation -> members.getUnconditionalStanding(device, generation) == standing)
         .boxed()
         .collect(Collectors.toCollection(TreeSet::new));
   }

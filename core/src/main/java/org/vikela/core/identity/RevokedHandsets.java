@@ -72,6 +72,31 @@ public final class RevokedHandsets {
       kernel.recordRevocation(storedVersion);
     }
     versionAtLoad = kernel.getRevocationVersion();
+    removeReinstatedHandsets();
+  }
+
+  /**
+   * Removes the handsets whose conditional revocation has lapsed, and returns their indexes. A
+   * roster that is behind the counter may lack a final revocation that followed, and removes none.
+   */
+  List<Integer> removeReinstatedHandsets() {
+    List<Integer> indexes = new ArrayList<>();
+    if (roster.getDelegations().getRevokedCount() > 0
+        && roster.getVersion() >= kernel.getRevocationVersion()
+        && handsets.removeIf(handset -> isReinstated(handset) && indexes.add(handset.index()))) {
+      saveRecord();
+    }
+    return indexes;
+  }
+
+  private boolean isReinstated(Handset handset) {
+    MemberHistory history = roster.getState().findHistory(handset.index());
+    Member entry = findEntry(handset);
+    return history != null
+        && entry != null
+        && identifyHandset(entry).equals(handset)
+        && history.getEnds().hasLapsedEnd(handset.generation())
+        && history.getStanding(handset.generation()) != Standing.REVOKED;
   }
 
   /** Durably adds {@code member}, and evicts the oldest revocations that the roster has. */
@@ -159,7 +184,7 @@ public final class RevokedHandsets {
     }
     MemberHistory history = roster.getState().findHistory(handset.index());
     RosterEntry withdrawal =
-        history == null ? null : history.findFirstWithdrawal(handset.generation());
+        history == null ? null : history.getEnds().findFirstWithdrawal(handset.generation());
     return withdrawal == null ? Integer.MAX_VALUE : withdrawal.getMember().version();
   }
 

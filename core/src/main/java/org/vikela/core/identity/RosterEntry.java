@@ -50,6 +50,12 @@ public final class RosterEntry {
   /** The void entries of a facility whose keys this entry's key opens. */
   static final int VOID_KEYS_TAG = 18;
 
+  /** The void entry that has enrolled the handset which this entry revokes. */
+  static final int VOID_ENROLMENT_TAG = 19;
+
+  /** Marks a facility's entry that only removes members whom void entries have added. */
+  static final int VOID_MEMBERS_TAG = 20;
+
   static final int VILLAGE_INDEX_CHANGE_TAG = 25;
 
   private static final int DISTRICT_TAG = 11;
@@ -204,6 +210,18 @@ public final class RosterEntry {
     return fields.hasField(VOID_KEYS_TAG)
         ? EntryIds.read(fields.getSection(VOID_KEYS_TAG))
         : List.of();
+  }
+
+  /**
+   * Returns null unless this entry's revocation is conditional: it lapses once a later cut keeps
+   * the entry with this id. Releases up to 0.6.0 take it for a final one.
+   */
+  @Nullable Long findVoidEnrolmentId() {
+    return fields.hasField(VOID_ENROLMENT_TAG) ? fields.getLong(VOID_ENROLMENT_TAG) : null;
+  }
+
+  boolean removesVoidMembers() {
+    return fields.getBoolean(VOID_MEMBERS_TAG);
   }
 
   boolean isConfirmation() {

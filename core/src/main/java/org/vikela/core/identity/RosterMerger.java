@@ -71,7 +71,7 @@ public final class RosterMerger {
   public List<String> repairRoster(Consumer<String> revocationListener) {
     new CollisionRepair(signer, members, allocator).repairCollisions();
     if (signer.findDelegation() == null) {
-      new VoidRepair(signer, members).withdrawRepeatedGrants().forEach(revocationListener);
+      new VoidRepair(signer, members).repairRepeatedGrants().forEach(revocationListener);
     }
     repairVillages();
     signMergedDevices();

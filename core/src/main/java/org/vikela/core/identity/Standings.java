@@ -55,7 +55,8 @@ final class Standings {
   }
 
   /**
-   * Lists the handsets that {@code entry} revokes in the commit counter, unless a cut can void it.
+   * Lists the handsets that {@code entry} revokes in the commit counter, unless a delegated key has
+   * signed it.
    */
   void recordRevocations(RosterEntry entry) {
     Member member = entry.getMember();
@@ -73,6 +74,7 @@ final class Standings {
 
   /** Calls the listeners for a new entry at {@code index}. */
   void notifyEntry(int index) {
+    revokedHandsets.removeReinstatedHandsets().forEach(this::notifyIndex);
     if (wasProvedOutdated != isProvedOutdated()) {
       notifyAllIndexes();
     } else if (index != RosterEntry.SETTINGS_INDEX && roster.findFacility(index) == null) {

@@ -184,23 +184,6 @@ class LaptopConflictTest {
   }
 
   @Test
-  @ExpectedToFail(message = "kept handset is revoked")
-  void lateEnrolmentThatACopyHasEditedCanBeKept() {
-    TestAuthority team = laptop.delegateLaptop("team", "");
-    TestAuthority copy = laptop.copyLaptop("copy");
-    team.enrollDevice(new Enrolment("mercy", "mercy", "Kisian", false), DeviceSettings.DEFAULT);
-    copy.getAuthority().getMerger().mergeRoster(team.getAuthority().getRoster().getLog());
-    copy.getAuthority().editMember(new Enrolment("mercy", "Mercy Otieno", "Kisian", false));
-    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
-    mergeLaptop(copy);
-
-    headquarters.getDelegationIssuer().revokeDelegation("team", entry -> true);
-
-    assertThat(headquarters.getMember("mercy").revoked()).as("kept handset is revoked").isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(message = "village of both laptops")
   void repairOfAVillageUndoesNoLaterMove() {
     Enrolment amina = headquarters.getMember(worker.getDeviceId()).enrolment();
     headquarters.editMember(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.testing.TestAuthority;
 import org.vikela.core.testing.TestNetwork;
@@ -115,6 +116,21 @@ class LaptopMergeTest {
     assertThat(headquarters.listConflicts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"REVOKED,REVOKED", "REVOKED,RETIRED", "RETIRED,RETIRED"})
+  void withdrawalThatRepeatsATeamsOutlastsItsCut(Standing byTeam, Standing expected) {
+    ProgramAuthority team = laptop.delegateLaptop("team", "").getAuthority();
+    ProgramAuthority copy = laptop.copyLaptop("copy").getAuthority();
+    withdrawHandset(team, byTeam);
+    mergeRoster(headquarters, team);
+    withdrawHandset(headquarters, expected);
+    copy.getDelegationIssuer().revokeDelegation("team", entry -> true);
+
+    mergeRoster(headquarters, copy);
+
+    assertThat(headquarters.getRoster().getStanding(1, 0)).isEqualTo(expected);
+  }
+
   @Test
   void namesakeInAnotherVillageGetsNoReplyAndNoFacility() {
     ProgramAuthority copy = laptop.copyLaptop("copy").getAuthority();
@@ -131,6 +147,14 @@ class LaptopMergeTest {
     assertThat(headquarters.getFacility("ward").facility().memberIndexes()).containsExactly(0);
     assertThatThrownBy(() -> new IdClaims(headquarters.getRoster()).requireSameOwner(nurse))
         .hasMessageContaining("now belongs to 'Mary' in Butula");
+  }
+
+  private static void withdrawHandset(ProgramAuthority signer, Standing standing) {
+    if (standing == Standing.REVOKED) {
+      signer.revoke(OUTSIDER);
+    } else {
+      signer.retire(OUTSIDER);
+    }
   }
 
   private static void mergeRoster(ProgramAuthority target, ProgramAuthority source) {

@@ -73,7 +73,8 @@ class RosterModelTest {
   private int nameCount;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("roster.seed_count", 60));
+    return LongStream.concat(
+        LongStream.of(379), LongStream.rangeClosed(1, Long.getLong("roster.seed_count", 60)));
   }
 
   @ParameterizedTest

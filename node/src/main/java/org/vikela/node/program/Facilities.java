@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Facility;
+import org.vikela.core.identity.IdClaims;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Names;
 import org.vikela.core.identity.ProgramAuthority;
@@ -81,25 +82,46 @@ public final class Facilities {
             && !listAssignedIndexes(facility).contains(device.index()));
   }
 
-  /** Throws if {@code invitation} was to create a facility whose id another laptop has taken. */
+  /**
+   * Throws if {@code invitation} was to create a facility whose id another laptop has taken, or to
+   * join one whose id now means another.
+   */
   static void requireIntendedFacilities(
-      Invitation invitation, InvitationRecord record, Roster roster) {
+      Invitation invitation, InvitationRecord record, ProgramAuthority authority) {
     Enrolment invited = invitation.enrolment();
     for (Enrolment planned : invitation.facilities()) {
-      Member existing = roster.findMember(planned.deviceId());
-      if (existing != null
-          && record.isFacilityNew(planned.deviceId())
+      String id = planned.deviceId();
+      if (authority.findMember(id) == null) {
+        continue;
+      }
+      Member existing = authority.getMember(id);
+      Integer index = record.findFacilityIndex(id);
+      String mismatch = null;
+      if (index != null && !isSameFacility(index, existing, authority.getRosterView())) {
+        mismatch = "an earlier facility '%s', and that id now belongs to".formatted(id);
+      } else if (record.isFacilityNew(id)
           && !isAtLocation(existing.enrolment(), planned.village(), invited.district())) {
+        mismatch =
+            "a new facility '%s' in %s, and another laptop has given that id to"
+                .formatted(id, planned.village());
+      }
+      if (mismatch != null) {
         throw new IllegalArgumentException(
-            "the code of '%s' is for a new facility '%s' in %s, and another laptop has given that id to '%s' in %s. Run 'vikela program uninvite', and invite the worker with the id of the right facility."
+            "the code of '%s' is for %s '%s' in %s. Run 'vikela program uninvite', and invite the worker with the id of the right facility."
                 .formatted(
                     invited.deviceId(),
-                    planned.deviceId(),
-                    planned.village(),
+                    mismatch,
                     existing.enrolment().name(),
                     existing.enrolment().village()));
       }
     }
+  }
+
+  /** A facility whose index another had too continues at a new one. */
+  private static boolean isSameFacility(int index, Member existing, Roster roster) {
+    return new IdClaims(roster)
+        .listNumberedClaims(existing.enrolment().deviceId()).stream()
+            .anyMatch(claim -> claim.index() == index && IdClaims.hasSameOwner(claim, existing));
   }
 
   /** An empty {@code district} matches any. */

@@ -105,6 +105,7 @@ final class InvitationEditor {
   /** Also brings an outdated copy up to date, so it ends every command that is no preview. */
   void saveInvitations(Roster roster) throws IOException {
     InvitationSet stored = store.getSet();
+    InvitationBinder binder = new InvitationBinder(roster);
     store.saveSet(
         stored
             .applyEdits(storedInvitations, invitationsById.values())
@@ -113,7 +114,8 @@ final class InvitationEditor {
                   InvitationRecord former = stored.records().get(record.invitation().symbols());
                   return record.equals(former)
                       ? record
-                      : record.setFacilitiesNew(id -> roster.findMember(id) == null, true);
+                      : binder.bindRecord(
+                          record.setFacilitiesNew(id -> roster.findMember(id) == null, true));
                 }));
   }
 

@@ -60,12 +60,9 @@ record InvitationExchange(Path programDirectory, DeviceClient client, Consumer<S
   private byte @Nullable [] mergeCopy(byte[] ciphertext, boolean isCurrent) throws IOException {
     try (ProgramDirectory program = ProgramDirectory.open(programDirectory)) {
       InvitationStore store = new InvitationStore(program.getPath());
-      InvitationSet previous = store.getSet();
       InvitationSet stored = InvitationSet.decrypt(ciphertext, store.getCipher());
-      store.mergeSet(stored == null ? InvitationSet.EMPTY : stored, isCurrent);
-      if (!store.getSet().equals(previous)) {
-        eventLog.accept(Invitations.MERGE_NOTICE);
-      }
+      program.mergeInvitations(
+          store, stored == null ? InvitationSet.EMPTY : stored, isCurrent, eventLog);
       InvitationSet confirmed = store.getConfirmedSet();
       return confirmed.equals(stored) && (isCurrent || ciphertext.length == 0)
           ? null

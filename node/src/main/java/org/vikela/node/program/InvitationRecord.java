@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -25,6 +26,14 @@ record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> ch
 
   /** A field that has only a count, which is odd while {@link #isFacilityNew}. */
   private static final String NEW_FACILITY_PREFIX = "new_facility:";
+
+  /** Fields that have only a count, which is the roster index plus 1 of what a field names. */
+  private static final String INDEX_PREFIX = "index:";
+
+  /** A field that has only a count, which is {@link #getBaseVersion}. */
+  private static final String BASE_VERSION_FIELD = "base_version";
+
+  private static final String VILLAGE_FIELD = "village";
 
   /** The value of a flag that is set. Any other is the empty string. */
   private static final String SET = "1";
@@ -100,6 +109,47 @@ record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> ch
     return new InvitationRecord(invitation, rank, Map.copyOf(counts));
   }
 
+  @Nullable Integer findFacilityIndex(String facilityId) {
+    return findIndex(FACILITY_PREFIX + facilityId);
+  }
+
+  InvitationRecord withFacilityIndex(String facilityId, int index) {
+    return raiseCount(getIndexField(FACILITY_PREFIX + facilityId), index + 1);
+  }
+
+  @Nullable Integer findVillageIndex() {
+    return findIndex(VILLAGE_FIELD);
+  }
+
+  InvitationRecord withVillageIndex(int index) {
+    return raiseCount(getIndexField(VILLAGE_FIELD), index + 1);
+  }
+
+  /** Returns the version of the replaced device's state whose edits the code has, or 0. */
+  int getBaseVersion() {
+    return changeCounts.getOrDefault(BASE_VERSION_FIELD, 0);
+  }
+
+  InvitationRecord withBaseVersion(int version) {
+    return raiseCount(BASE_VERSION_FIELD, version);
+  }
+
+  private @Nullable Integer findIndex(String field) {
+    Integer count = changeCounts.get(getIndexField(field));
+    return count == null ? null : count - 1;
+  }
+
+  /** The result has the change count of {@code field}, so a new value of that has no index. */
+  private String getIndexField(String field) {
+    return INDEX_PREFIX + changeCounts.getOrDefault(field, 0) + ":" + field;
+  }
+
+  private InvitationRecord raiseCount(String field, int count) {
+    Map<String, Integer> counts = new HashMap<>(changeCounts);
+    counts.merge(field, count, Math::max);
+    return new InvitationRecord(invitation, rank, Map.copyOf(counts));
+  }
+
   /** Applies the fields in which {@code edited} differs from {@code previous}. */
   InvitationRecord applyEdit(Invitation previous, Invitation edited) {
     if (previous.equals(edited)) {
@@ -145,7 +195,7 @@ record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> ch
     Map<String, String> fields = new TreeMap<>();
     fields.put("id", enrolment.deviceId());
     fields.put("name", enrolment.name());
-    fields.put("village", enrolment.village());
+    fields.put(VILLAGE_FIELD, enrolment.village());
     fields.put("district", enrolment.district());
     fields.put("publisher", enrolment.publisher() ? SET : "");
     fields.put("generation", Integer.toString(invitation.generation()));
@@ -163,7 +213,7 @@ record InvitationRecord(Invitation invitation, int rank, Map<String, Integer> ch
         new Enrolment(
             fields.getOrDefault("id", ""),
             fields.getOrDefault("name", ""),
-            fields.getOrDefault("village", ""),
+            fields.getOrDefault(VILLAGE_FIELD, ""),
             SET.equals(fields.get("publisher")),
             fields.getOrDefault("district", ""));
     return new Invitation(

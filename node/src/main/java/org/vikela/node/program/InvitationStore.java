@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +95,12 @@ final class InvitationStore {
 
   /** Adds {@code other}, which confirms its codes if it {@code isConfirmed}, and saves. */
   void mergeSet(InvitationSet other, boolean isConfirmed) throws IOException {
+    mergeSet(other, isConfirmed, record -> record);
+  }
+
+  /** Also applies {@code edit} to every record, in the same write. */
+  void mergeSet(InvitationSet other, boolean isConfirmed, UnaryOperator<InvitationRecord> edit)
+      throws IOException {
     for (String code : other.records().keySet()) {
       if (isConfirmed) {
         unconfirmedCodes.remove(code);
@@ -101,7 +108,7 @@ final class InvitationStore {
         unconfirmedCodes.add(code);
       }
     }
-    saveSet(mergedSet.mergeWith(other));
+    saveSet(mergedSet.mergeWith(other).updateRecords(edit));
   }
 
   /** Writes each copy that differs from {@code edited}. Its new codes are confirmed. */

@@ -3,6 +3,7 @@ package org.vikela.node.program;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Enrolment;
@@ -12,10 +13,15 @@ import org.vikela.core.identity.Names;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
 
-/** Applies a change of the roster to the invitations, so that no code undoes it. */
+/**
+ * Applies a change of the roster to the invitations, so that no code undoes it. It also applies the
+ * earlier edits that a code from another laptop has missed.
+ */
 final class InvitationUpdater {
   private final Roster previous;
   private final ProgramAuthority next;
+  private final InvitationBinder previousBinder;
+  private final InvitationBinder nextBinder;
 
   /** The new names, by the comparison key of the former ones. Null until needed. */
   private @Nullable Map<String, String> renamedVillages;
@@ -23,12 +29,36 @@ final class InvitationUpdater {
   InvitationUpdater(Roster previous, ProgramAuthority next) {
     this.previous = previous;
     this.next = next;
+    previousBinder = new InvitationBinder(previous);
+    nextBinder = new InvitationBinder(next.getRosterView());
   }
 
   InvitationRecord updateRecord(InvitationRecord record) {
-    return record
-        .applyEdit(record.invitation(), updateInvitation(record.invitation()))
-        .setFacilitiesNew(this::mayMeanAnotherFacility, true);
+    InvitationRecord bound = previousBinder.bindFacilities(applyMissedEdits(record));
+    return nextBinder.bindRecord(
+        bound
+            .applyEdit(bound.invitation(), updateInvitation(bound.invitation()))
+            .setFacilitiesNew(
+                id -> bound.findFacilityIndex(id) == null && mayMeanAnotherFacility(id), true));
+  }
+
+  private InvitationRecord applyMissedEdits(InvitationRecord record) {
+    Invitation invitation = record.invitation();
+    if (invitation.used()) {
+      return record;
+    }
+    Enrolment enrolment = invitation.enrolment();
+    Member present =
+        record.getBaseVersion() == 0 ? null : previous.findMember(record.getDeviceId());
+    if (present != null && present.version() > record.getBaseVersion()) {
+      Member base = previous.findMemberAt(present.index(), record.getBaseVersion());
+      enrolment =
+          applyEdit(enrolment, Objects.requireNonNull(base).enrolment(), present.enrolment());
+    }
+    if (enrolment.village().equals(invitation.enrolment().village())) {
+      enrolment = enrolment.withVillage(previousBinder.resolveVillageName(record));
+    }
+    return record.applyEdit(invitation, invitation.withDetails(enrolment, invitation.facilities()));
   }
 
   /** Returns whether the change gives {@code id} a second facility, or closes one of several. */

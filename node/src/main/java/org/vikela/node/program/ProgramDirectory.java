@@ -254,8 +254,8 @@ public final class ProgramDirectory implements Closeable {
     }
     for (String id : revokedIds) {
       eventLog.accept(
-          "Warning: revoked the phone of '%s', whose enrolment by a revoked laptop is void. If the worker is honest, run 'vikela program invite --replace'; 'laptop revoke --keep' cannot restore the phone."
-              .formatted(id));
+          "Warning: revoked the phone of '%s', whose enrolment by a revoked laptop is void. If the worker is honest, run 'vikela program laptop revoke' with '--keep %s'."
+              .formatted(id, id));
     }
     facilityIds.forEach(id -> eventLog.accept("Signed a new key for facility " + id + "."));
     return true;
@@ -273,14 +273,21 @@ public final class ProgramDirectory implements Closeable {
    */
   public boolean mergeInvitations(Path rosterFile, Consumer<String> eventLog) throws IOException {
     InvitationStore store = new InvitationStore(directory);
-    InvitationSet previous = store.getSet();
     byte[] trailer = ProgramRosterFile.readTrailer(rosterFile);
     InvitationSet earlier =
         new Release050Invitations(directory).decryptTrailer(trailer, store.getCipher());
     InvitationSet other =
         earlier != null ? earlier : InvitationSet.decrypt(trailer, store.getCipher());
-    store.mergeSet(other == null ? InvitationSet.EMPTY : other, false);
-    boolean changed = !store.getSet().equals(previous);
+    return mergeInvitations(store, other == null ? InvitationSet.EMPTY : other, false, eventLog);
+  }
+
+  /** Adds {@code other} to {@code store}, and applies the roster's edits that its codes lack. */
+  boolean mergeInvitations(
+      InvitationStore store, InvitationSet other, boolean isConfirmed, Consumer<String> eventLog)
+      throws IOException {
+    boolean changed = !store.getSet().mergeWith(other).equals(store.getSet());
+    store.mergeSet(
+        other, isConfirmed, new InvitationUpdater(readRoster(), loadAuthority())::updateRecord);
     if (changed) {
       eventLog.accept(Invitations.MERGE_NOTICE);
     }
@@ -408,7 +415,8 @@ public final class ProgramDirectory implements Closeable {
     if (readRoster().listFacilities().size() > previous.listFacilities().size()) {
       Predicate<String> isCreated =
           id -> previous.findMember(id) == null && authority.findMember(id) != null;
-      updateRecords(record -> record.setFacilitiesNew(isCreated, false));
+      InvitationBinder binder = new InvitationBinder(readRoster());
+      updateRecords(record -> binder.bindFacilities(record.setFacilitiesNew(isCreated, false)));
     }
   }
 

@@ -100,7 +100,7 @@ final class Registrar implements EnrolmentProtocol.Program {
     switch (invitations.getState(invitation, roster)) {
       case OPEN -> {
         requireConfirmed(invitation);
-        Facilities.requireIntendedFacilities(invitation, getRecord(invitation), roster);
+        Facilities.requireIntendedFacilities(invitation, getRecord(invitation), authority);
         authority.continueIndexesAfter(lastIndex);
         invitation.signEntries(authority, keys);
         if (invitation.generation() == 0) {

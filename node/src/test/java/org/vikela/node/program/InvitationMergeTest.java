@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,11 +14,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.vikela.core.identity.Enrolment;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.ProgramAuthority;
 import org.vikela.core.identity.Roster;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.node.testing.TestEnrolment;
 import org.vikela.node.testing.TestProgram;
 import org.vikela.runtime.enrol.EnrolmentClient;
@@ -31,6 +33,10 @@ import org.vikela.runtime.store.FileKeyStorage;
 /** A code is redeemed after another laptop's changes to the roster have arrived. */
 class InvitationMergeTest {
   private static final Enrolment RUTH = new Enrolment("ruth", "Ruth", "Butula", false);
+
+  private interface CodeIssuer {
+    void issueCodes() throws IOException;
+  }
 
   @RegisterExtension final TestProgram program = new TestProgram();
   private TestEnrolment laptop;
@@ -90,23 +96,96 @@ class InvitationMergeTest {
   }
 
   @Test
-  @ExpectedToFail(message = "village of the new worker")
   void codeThatArrivesFromACopyFollowsAnEarlierRenaming() throws IOException {
-    String symbols = EnrolmentCode.generateCode(new SecureRandom()).symbols();
-    Invitation other =
-        new Invitation(
-            symbols, RUTH.withVillage("Kisian"), 0, false, List.of(), Long.MAX_VALUE, false);
+    List<EnrolmentCode> codes = new ArrayList<>();
+    changeRosterBeforeCodesArrive(
+        () -> codes.add(laptop.inviteDevice(RUTH.withVillage("Kisian"))),
+        own -> own.renameVillage(own.getVillageIndex("Kisian"), "Kisiani"));
+
+    enrollDevice(codes.get(0));
+
+    assertThat(readRoster().findMember("ruth").enrolment().village()).isEqualTo("Kisiani");
+  }
+
+  @Test
+  void codeForANewVillageKeepsANameThatARenamingHasFreed() throws IOException {
+    mergeChange(other -> other.renameVillage(other.getVillageIndex("Kisian"), "Kisiani"));
+    List<EnrolmentCode> codes = new ArrayList<>();
+    changeRosterBeforeCodesArrive(
+        () -> codes.add(laptop.inviteDevice(RUTH.withVillage("Kisian"))), own -> {});
+
+    enrollDevice(codes.get(0));
+
+    assertThat(readRoster().findMember("ruth").enrolment().village()).isEqualTo("Kisian");
+  }
+
+  @Test
+  void replacementThatArrivesFromACopyKeepsAnEarlierEditAndItsOwn() throws IOException {
+    List<EnrolmentCode> codes = new ArrayList<>();
+    changeRosterBeforeCodesArrive(
+        () -> codes.add(inviteReplacement(new Enrolment("clinic", "Nurse", "Maseno", true))),
+        own -> own.editMember(new Enrolment("clinic", "Maseno Clinic", "Kisian", false, "Siaya")));
+
+    enrollDevice(codes.get(0));
+
+    assertThat(readRoster().findMember("clinic").enrolment())
+        .isEqualTo(new Enrolment("clinic", "Nurse", "Kisian", false, "Siaya"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Kisian,false,false,false",
+    "Kisian,false,true,false",
+    "Kisian,true,false,false",
+    "Kisian,false,false,true",
+    "Butula,false,false,false",
+    "Butula,true,false,false",
+  })
+  void codeJoinsOnlyItsOwnFacilityOfTwoWithOneId(
+      String keptVillage, boolean isInvitedFirst, boolean arrivesLate, boolean isOfRelease060)
+      throws IOException {
+    ProgramAuthority other;
     try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
-      directory.renameVillage("Kisian", "Kisiani");
-      new InvitationStore(directory.getPath())
-          .mergeSet(InvitationSet.EMPTY.applyEdits(List.of(), List.of(other)), true);
+      other = directory.loadAuthority();
+    }
+    Facilities.createFacility(other, "dispensary", null, "Kisian", List.of("amina"));
+    Enrolment ruth = RUTH.withVillage("Kisian");
+    if (isInvitedFirst) {
+      inviteMember(ruth, "dispensary");
+    }
+    program.changeRoster(
+        own -> Facilities.createFacility(own, "dispensary", null, "Butula", List.of("juma")));
+    Consumer<ProgramAuthority> keep =
+        own -> {
+          own.getMerger().mergeRoster(other.getRoster().getLog());
+          own.listEnrolments("dispensary").stream()
+              .filter(facility -> facility.enrolment().village().equals(keptVillage))
+              .forEach(own::keepEnrolment);
+        };
+    List<EnrolmentCode> codes = new ArrayList<>();
+    if (arrivesLate) {
+      changeRosterBeforeCodesArrive(() -> codes.add(inviteMember(ruth, "dispensary")), keep);
+    } else {
+      codes.add(inviteMember(ruth, "dispensary"));
+      if (isOfRelease060) {
+        InvitationStore store = new InvitationStore(program.getDirectory());
+        store.saveSet(
+            store
+                .getSet()
+                .updateRecords(record -> InvitationRecord.createRecord(record.invitation(), 0)));
+      }
+      program.changeRoster(keep);
     }
 
-    enrollDevice(new EnrolmentCode(symbols, laptop.getAddress()));
-
-    assertThat(readRoster().findMember("ruth").enrolment().village())
-        .as("village of the new worker")
-        .isEqualTo("Kisiani");
+    if (keptVillage.equals("Kisian")) {
+      assertRefused(codes.get(0), Refusal.SERVER_FAILED);
+      assertThat(laptop.events).singleElement().asString().contains("in Kisian", "uninvite");
+      assertThat(listMemberIndexes("dispensary")).hasSize(1);
+      laptop.invitations.cancelInvitations(List.of("ruth"));
+      codes.set(0, inviteMember(ruth, "dispensary"));
+    }
+    enrollDevice(codes.get(0));
+    assertThat(listMemberIndexes("dispensary")).hasSize(2);
   }
 
   @Test
@@ -171,6 +250,22 @@ class InvitationMergeTest {
 
     assertThat(laptop.invitations.listOpenInvitations()).isEmpty();
     assertThatThrownBy(() -> enrollDevice(code)).isInstanceOf(RefusedException.class);
+  }
+
+  /**
+   * The codes of {@code issuer} are only on another copy of the programme during {@code change}.
+   */
+  private void changeRosterBeforeCodesArrive(CodeIssuer issuer, Consumer<ProgramAuthority> change)
+      throws IOException {
+    issuer.issueCodes();
+    InvitationStore store = new InvitationStore(program.getDirectory());
+    InvitationSet issued = store.getSet();
+    store.saveSet(InvitationSet.EMPTY);
+    program.changeRoster(change);
+    try (ProgramDirectory directory = ProgramDirectory.open(program.getDirectory())) {
+      directory.mergeInvitations(
+          new InvitationStore(directory.getPath()), issued, true, line -> {});
+    }
   }
 
   private void mergeChange(Consumer<ProgramAuthority> change) throws IOException {

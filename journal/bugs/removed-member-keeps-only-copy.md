@@ -10,7 +10,7 @@ never got it.
 **Fix.** A member also reads a former member's feeds of notes and attachments, and the former member gets nothing. The member takes
 only what the sender has signed. Marks, deletions and decisions would let a dismissed nurse hide a referral from the colleagues, so
 a recovered note starts unread, and a forwarder may post it again. A retracted note is left out, unless it is
-[a correction](recovery-skips-corrections.md). The copy gives no second receipt. A retired or replaced handset has no sessions, so its notes only warn.
+[a correction](recovery-skips-corrections.md). The copy gives no second receipt. [A retired or replaced handset](withdrawn-member-keeps-only-copy.md) followed later.
 
 **Cost.** Two requests in each session with a former member, and one checkpoint for each. No format changes.
 

@@ -1,6 +1,7 @@
 package org.vikela.core.discovery;
 
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.GroupCipher;
 import org.vikela.core.identity.Member;
@@ -20,8 +21,8 @@ import org.vikela.core.wire.ByteWriter;
  * </pre>
  *
  * <p>A handset that knows it is retired or replaced sets the highest bit of its index, and has its
- * generation as its hints. Only a device that knows of its revocation then dials it, to lock it, or
- * one that knows that headquarters has undone its withdrawal.
+ * generation as its hints. Only a device that knows of its revocation then dials it, to lock it,
+ * one that knows that headquarters has undone its withdrawal, or a member who copies its notes.
  */
 public final class AdvertCodec {
   static final int ADVERT_BYTES = 24;
@@ -53,10 +54,15 @@ public final class AdvertCodec {
 
   private final Membership membership;
   private final Entropy entropy;
+  private BiPredicate<Integer, Long> recoveryFilter = (index, generation) -> false;
 
   public AdvertCodec(Membership membership, Entropy entropy) {
     this.membership = membership;
     this.entropy = entropy;
+  }
+
+  void setRecoveryFilter(BiPredicate<Integer, Long> filter) {
+    recoveryFilter = filter;
   }
 
   /** Returns this device's advert with the low 56 bits of {@code hints}; each result differs. */
@@ -107,7 +113,8 @@ public final class AdvertCodec {
       return membership.isReinstated(ownerIndex, hints & ~REVOKED_FLAG)
               || ((hints & REVOKED_FLAG) == 0
                   && (roster.getStanding(ownerIndex, hints) == Standing.REVOKED
-                      || roster.hasMove(ownerIndex)))
+                      || roster.hasMove(ownerIndex)
+                      || recoveryFilter.test(ownerIndex, hints)))
           ? new Content(ownerIndex, 0, null, true)
           : null;
     }

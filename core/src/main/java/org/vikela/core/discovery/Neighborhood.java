@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,11 @@ public final class Neighborhood {
       }
     }
     return nearby;
+  }
+
+  /** Sets the test of whether to dial the withdrawn handset with an index and a generation. */
+  public void setRecoveryFilter(BiPredicate<Integer, Long> filter) {
+    codec.setRecoveryFilter(filter);
   }
 
   /**

@@ -5,7 +5,10 @@ public enum Standing {
   ENROLLED,
   /** Its device has a later handset. This invalidates nothing that it signed. */
   REPLACED,
-  /** It was returned to the programme. It opens no session, and its notes stay valid. */
+  /**
+   * It was returned to the programme. It only gives its inbox to a member, and its notes stay
+   * valid.
+   */
   RETIRED,
   /** It may have been stolen, so anything that it signed may be a thief's. This is final. */
   REVOKED,

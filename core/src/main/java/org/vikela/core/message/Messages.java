@@ -32,6 +32,7 @@ import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.WaitingNotes;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.exchange.MessageProtocol;
+import org.vikela.core.message.exchange.RecoveryExchange;
 import org.vikela.core.message.inbox.DeletionGuard;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.OriginProof;
@@ -88,6 +89,9 @@ public final class Messages {
     protocol =
         new MessageProtocol(kernel, membership, sessions, uplinks, discovery, routing, relay);
     sessions.register(Channel.MESSAGE, protocol);
+    sessions.registerRecovery(
+        recoveries ->
+            RecoveryExchange.createProtocol(kernel, membership, discovery, recoveries, relay));
     sessions.register(Channel.ATTACHMENT, protocol::openAttachmentChannel);
     outboxLog = relay.outbox().getLog();
     corrections = new SentCorrections(kernel.getTransaction(), membership, outboxLog);

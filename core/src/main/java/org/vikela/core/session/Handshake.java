@@ -1,5 +1,6 @@
 package org.vikela.core.session;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,11 @@ import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.RosterEntry;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.platform.Frame;
+import org.vikela.core.platform.LinkClass;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
+import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
@@ -26,8 +29,8 @@ import org.vikela.core.wire.MalformedDataException;
  * <p>Each frame starts with its code. The offer (67 bytes) has Noise message 1 with a version
  * range, the response (about 130) has message 2 with a version range and a hello, and the
  * confirmation (about 100) has message 3 with a hello. A withdrawn responder gets only its roster
- * entry, under a throwaway key. A replayed offer gets a response that only its original sender
- * could read.
+ * entry, under a throwaway key, unless the initiator opens a recovery session ({@link Recoveries}).
+ * A replayed offer gets a response that only its original sender could read.
  */
 final class Handshake {
   static final int OFFER = 1;
@@ -41,9 +44,9 @@ final class Handshake {
 
   private static final int MAX_ENTRY_BYTES = 48 << 10;
 
-  /** An authenticated, enrolled peer. */
+  /** An authenticated peer. Both ends are enrolled, unless {@code isRecovery}. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Result(Member peer, byte[] peerKey, Hello hello, SessionKeys keys) {}
+  record Result(Member peer, byte[] peerKey, Hello hello, SessionKeys keys, boolean isRecovery) {}
 
   private final Kernel kernel;
   private final Membership membership;
@@ -137,7 +140,8 @@ final class Handshake {
     requireCommonVersion(versions);
     if (offer.keyGeneration() == membership.getGroupCipher().getGeneration()) {
       ByteWriter payload = VERSIONS.write(new ByteWriter());
-      payload.writeRaw(encodeHello(offer.rosterVersion(), offer.rosterDigest()));
+      payload.writeRaw(encodeHello(offer.rosterVersion(), offer.rosterDigest(), List.of()));
+      new FieldWriter(payload).writeBoolean(Hello.RECOVERY_OFFER_TAG, acceptsRecovery());
       sendFrame(RESPONSE, responder.writeMessage(payload.toByteArray()));
     } else {
       sendOffer(offer.keyGeneration());
@@ -146,17 +150,31 @@ final class Handshake {
 
   private Result readResponse(NoiseExchange initiator, ByteReader payload) {
     requireCommonVersion(VersionRange.read(payload));
-    Hello hello = Hello.decode(new FieldReader(payload));
+    FieldReader fields = new FieldReader(payload);
+    Hello hello = Hello.decode(fields);
     Member peer = authenticatePeer(hello, initiator.getPeerKey());
     List<RosterEntry> proof = membership.listWithdrawalProof(peer.index(), initiator.getPeerKey());
-    if (!proof.isEmpty()) {
+    List<Integer> facilities =
+        proof.isEmpty() || !fields.getBoolean(Hello.RECOVERY_OFFER_TAG) || !isLocal()
+            ? List.of()
+            : Recoveries.listFacilities(membership, peer.index(), peer.generation());
+    if (!facilities.isEmpty()) {
+      List<RosterEntry> entries = new ArrayList<>(membership.listOwnEntries());
+      entries.addAll(proof);
+      entries.addAll(Recoveries.listMembershipProof(membership.getRoster(), facilities));
+      FieldWriter request = new FieldWriter(new ByteWriter().writeRaw(encodeHello(0, 0, entries)));
+      request.writeBoolean(Hello.RECOVERY_REQUEST_TAG, true);
+      sendFrame(CONFIRMATION, initiator.writeMessage(request.toByteArray()));
+      return new Result(peer, initiator.getPeerKey(), hello, initiator.deriveKeys(), true);
+    } else if (!proof.isEmpty()) {
       initiator.discardIdentity();
       sendFrame(CONFIRMATION, initiator.writeMessage(Hello.encodeWithdrawal(limitSize(proof))));
       throw createWithdrawalError(peer);
     }
     Long peerDigest = hello.rosterDigest();
     byte[] ownHello =
-        encodeHello(hello.rosterVersion(), peerDigest == null ? 0 : peerDigest.intValue());
+        encodeHello(
+            hello.rosterVersion(), peerDigest == null ? 0 : peerDigest.intValue(), List.of());
     sendFrame(CONFIRMATION, initiator.writeMessage(ownHello));
     return createResult(peer, hello, initiator);
   }
@@ -179,7 +197,20 @@ final class Handshake {
       packer.flush(0, false, 0);
       throw createWithdrawalError(peer);
     }
-    return createResult(peer, hello, responder);
+    if (!fields.getBoolean(Hello.RECOVERY_REQUEST_TAG)) {
+      return createResult(peer, hello, responder);
+    } else if (!acceptsRecovery()) {
+      throw createWithdrawalError(membership.getSelf());
+    }
+    return new Result(peer, responder.getPeerKey(), hello, responder.deriveKeys(), true);
+  }
+
+  private boolean acceptsRecovery() {
+    return isLocal() && Recoveries.isSource(membership);
+  }
+
+  private boolean isLocal() {
+    return link.getLinkClass() == LinkClass.LOCAL;
   }
 
   /** Returns the handset that {@code hello} names and that has {@code key}. It may be withdrawn. */
@@ -201,11 +232,14 @@ final class Handshake {
               : ProtocolError.DUPLICATE_IDENTITY,
           "the peer has this device's own device_id");
     }
-    return new Result(peer, complete.getPeerKey(), hello, complete.deriveKeys());
+    return new Result(peer, complete.getPeerKey(), hello, complete.deriveKeys(), false);
   }
 
-  /** {@code peerDigest} is the low half of the digest of the peer's entries. */
-  private byte[] encodeHello(int peerVersion, int peerDigest) {
+  /**
+   * {@code peerDigest} is the low half of the digest of the peer's entries. Any {@code
+   * statedEntries} are sent in place of the own ones that the peer may lack.
+   */
+  private byte[] encodeHello(int peerVersion, int peerDigest, List<RosterEntry> statedEntries) {
     Member self = membership.getSelf();
     EntrySet entries = membership.getRoster().getEntrySet();
     boolean isKnown =
@@ -221,7 +255,8 @@ final class Handshake {
             0,
             membership.getGroupCipher().getGeneration(),
             Channel.getVersionsByCode(link.getLinkClass()),
-            isKnown ? List.of() : limitSize(membership.listOwnEntries()))
+            limitSize(
+                isKnown || !statedEntries.isEmpty() ? statedEntries : membership.listOwnEntries()))
         .encode();
   }
 

@@ -37,6 +37,12 @@ record Hello(
   /** In place of a hello: the entry that revoked or replaced the receiver. */
   static final int WITHDRAWAL_TAG = 8;
 
+  /** After a responder's hello: it is retired or replaced, and accepts a recovery session. */
+  static final int RECOVERY_OFFER_TAG = 12;
+
+  /** After an initiator's hello: it opens that session. See {@link Recoveries}. */
+  static final int RECOVERY_REQUEST_TAG = 13;
+
   private static final int INDEX_TAG = 1;
   private static final int INCARNATION_TAG = 2;
   private static final int ROSTER_VERSION_TAG = 3;

@@ -79,6 +79,11 @@ public final class Session {
     return handshake.hello().incarnation();
   }
 
+  /** Returns whether one end is withdrawn, and only gives its notes. See {@link Recoveries}. */
+  public boolean isRecovery() {
+    return handshake.isRecovery();
+  }
+
   boolean isPeerWithdrawn(Membership membership) {
     return !membership.listWithdrawalProof(getPeer().index(), handshake.peerKey()).isEmpty();
   }

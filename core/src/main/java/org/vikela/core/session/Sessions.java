@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ public final class Sessions {
   /** The peers whose sessions ended in a step that has not committed yet. */
   private final Set<Integer> uncommittedPeers = new LinkedHashSet<>();
 
+  private final Recoveries recoveries;
+  private Protocol recoveryProtocol = session -> message -> {};
   private SessionPolicy policy;
 
   public Sessions(
@@ -54,6 +57,8 @@ public final class Sessions {
     this.membership = membership;
     this.kernel = kernel;
     dialer = new Dialer(kernel, discovery, commitBackoff);
+    recoveries = new Recoveries(kernel.getClock(), membership);
+    discovery.getNeighborhood().setRecoveryFilter(recoveries::takeDial);
     uplinks = new UplinkTable(kernel, membership, errorLog, protocols);
     narrowband = new NarrowbandTable(kernel, membership, errorLog, protocols);
     RadioProfile.Wifi wifi = kernel.getSettings().radio().wifi();
@@ -87,6 +92,11 @@ public final class Sessions {
 
   public void register(Channel channel, Protocol protocol) {
     protocols.put(channel, protocol);
+  }
+
+  /** Sets the one protocol of recovery sessions, which gets {@link Channel#MESSAGE}. */
+  public void registerRecovery(Function<Recoveries, Protocol> factory) {
+    recoveryProtocol = factory.apply(recoveries);
   }
 
   public void setPolicy(SessionPolicy policy) {
@@ -284,6 +294,19 @@ public final class Sessions {
   }
 
   private void openSession(Link link, Session session) {
+    if (session.isRecovery()) {
+      // The peer is no neighbor, and may have the index of one, or of this device.
+      session.open(
+          new SessionPlan(
+              LinkClass.LOCAL,
+              link.isBetweenSites(),
+              false,
+              true,
+              (use, byteCount) -> false,
+              ByteBudget.UNLIMITED),
+          Map.of(Channel.MESSAGE, recoveryProtocol));
+      return;
+    }
     Session previous = sessionsByPeer.get(session.getPeer().index());
     if (previous != null && !shouldReplace(previous, session)) {
       session.close();

@@ -28,7 +28,7 @@ import org.vikela.core.wire.MalformedDataException;
  * Copies the items of the facilities that both ends of a session serve. Each end asks for the
  * other's changes since its checkpoint, merges their summaries, and requests the items that it
  * lacks (journal/member-synchronization.md). A member also reads the notes of a former member, who
- * gets nothing.
+ * gets nothing. A retired or replaced handset is one, even if its successor is a member.
  */
 final class MemberSync {
   private static final int MAX_CHECKPOINT_BYTES = 256;
@@ -151,7 +151,7 @@ final class MemberSync {
             entry.getKey().itemCode() == SharedItems.FRAGMENT_CODE
                 ? TrafficClass.ATTACHMENT
                 : trafficClass;
-        if (!isReadable(entry.getKey(), membership.getSelf().index(), peerIndex)
+        if (!isReadable(entry.getKey(), true)
             || !hasEnergyFor.test(chargedClass.getEnergyUse(true))) {
           continue;
         }
@@ -172,6 +172,11 @@ final class MemberSync {
     }
   }
 
+  /** Returns whether this end has requested feeds, and has ended none of them early. */
+  boolean areAllFeedsOpen() {
+    return !requestedFeeds.isEmpty() && openFeeds.size() == requestedFeeds.size();
+  }
+
   long getBacklogBytes() {
     long backlogBytes = 0;
     for (FeedSender sender : senders.values()) {
@@ -184,14 +189,14 @@ final class MemberSync {
   private void requestFeeds(Predicate<EnergyUse> hasEnergyFor) {
     int entryCount = membership.getRoster().getLog().getEntryCount();
     if (entryCount == requestedEntryCount
-        || membership.getVersion() < session.getPeerRosterVersion()) {
+        || (membership.getVersion() < session.getPeerRosterVersion() && !session.isRecovery())) {
       return;
     }
     requestedEntryCount = entryCount;
     for (Member facility : membership.listFacilities(membership.getSelf().index())) {
       for (SharedItems items : kinds) {
         Feed feed = new Feed(facility.index(), items.getCode());
-        if (isReadable(feed, peerIndex, membership.getSelf().index())
+        if (isReadable(feed, false)
             && hasEnergyFor.test(EnergyUse.URGENT_NOTES)
             && requestedFeeds.add(feed)) {
           boolean shared = isShared(facility.index());
@@ -204,7 +209,9 @@ final class MemberSync {
               Channel.MESSAGE,
               feed.write(MessageType.SYNC_REQUEST.createMessage())
                   .writeBytes(
-                      checkpoint.length > 0 ? checkpoint : log.readCheckpoint(feed, peerIndex)));
+                      checkpoint.length > 0 || session.isRecovery()
+                          ? checkpoint
+                          : log.readCheckpoint(feed, peerIndex)));
         }
       }
     }
@@ -228,9 +235,13 @@ final class MemberSync {
         : new Feed(feed.facility(), feed.itemCode() + RECOVERY_CODE_OFFSET);
   }
 
-  private boolean isReadable(Feed feed, int sourceIndex, int readerIndex) {
-    return membership.isRecipient(readerIndex, feed.facility())
-        && (membership.isRecipient(sourceIndex, feed.facility())
+  private boolean isReadable(Feed feed, boolean isPeerReader) {
+    int selfIndex = membership.getSelf().index();
+    int sourceIndex = isPeerReader ? selfIndex : peerIndex;
+    // The responder of a recovery session is the withdrawn end.
+    return !(session.isRecovery() && isPeerReader == session.isInitiator())
+        && membership.isRecipient(isPeerReader ? peerIndex : selfIndex, feed.facility())
+        && (isShared(feed.facility())
             || (kinds.stream()
                     .anyMatch(
                         items ->
@@ -240,7 +251,8 @@ final class MemberSync {
   }
 
   private boolean isShared(int facility) {
-    return membership.isRecipient(peerIndex, facility)
+    return !session.isRecovery()
+        && membership.isRecipient(peerIndex, facility)
         && membership.isRecipient(membership.getSelf().index(), facility);
   }
 

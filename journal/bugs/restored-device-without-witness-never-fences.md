@@ -10,8 +10,7 @@
 has not passed that position fences itself before it shows anything. The note is then reported like any other for an earlier
 incarnation. Showing it first could repeat it. A revoked sender's header has no such effect.
 
-**What stays.** A facility's header cannot do this: which member receipted a note is not signed, and must not force a fence.
-`SurvivingHolderTest` has that case as a known issue, and the burn test requires no warning while a holder runs on such an image.
+[A facility's members](restored-member-without-witness-never-fences.md) followed later.
 
 **Cost.** 3 bytes for each personal note after the first receipt, and about 10 after its sender's restart.
 

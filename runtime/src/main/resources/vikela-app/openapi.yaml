@@ -1599,7 +1599,7 @@ components:
         advice: {$ref: "#/components/schemas/Advice"}
         exported_at: {type: string, format: date-time, description: "In state saved: its first export to a file"}
         replication: {enum: [pending, confirmed, unconfirmed, single_member], description: "For a note delivered to a facility: one member has it; two have it; it expired, its sender was revoked or replaced, or the facility was closed, with no word from a second; the facility had only one"}
-        loss_suspected: {type: boolean, description: "In state delivered: every disk that is known to have the note, or one of its attachments, is lost; or it is unconfirmed, and the second receipt is long overdue. A list has such a note even if retention has erased it."}
+        loss_suspected: {type: boolean, description: "In state delivered: every disk that is known to have the note, or one of its attachments, is lost; or it is unconfirmed, the second receipt is long overdue, and no two members are known to have it. A list has such a note even if retention has erased it."}
         cancellable: {type: boolean, description: Whether the note provably has not left this device}
         retraction_repeatable: {const: true, description: "Its retraction may be lost, or failed and is deleted, so it can be retracted again"}
         retraction_state: {$ref: "#/components/schemas/MessageState", description: "With retracted_by: the state of the retraction, or of its resend. Only delivered means that the destination knows. It turns undeliverable if the destination may have lost the retraction."}

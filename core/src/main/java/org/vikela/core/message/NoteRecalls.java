@@ -20,6 +20,7 @@ import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.outbox.NoteCanceller;
 import org.vikela.core.message.outbox.Outbox;
 import org.vikela.core.message.outbox.OutboxLog;
+import org.vikela.core.message.outbox.RetractedNotes;
 import org.vikela.core.message.relay.SharedReplies;
 
 /**
@@ -29,6 +30,7 @@ public final class NoteRecalls {
 
   private final OutboxLog log;
   private final FacilityOutbox facilities;
+  private final RetractedNotes retractedNotes;
   private final NoteCanceller canceller;
   private final SharedReplies sharedReplies;
   private final CancellationRecord cancellations;
@@ -45,6 +47,7 @@ public final class NoteRecalls {
       Function<NoteRequest, OutboxEntry> noteSender) {
     log = outbox.getLog();
     facilities = outbox.getFacilities();
+    retractedNotes = outbox.getRetractedNotes();
     canceller = outbox.getCanceller();
     this.sharedReplies = sharedReplies;
     this.cancellations = cancellations;
@@ -113,21 +116,9 @@ public final class NoteRecalls {
     return entry.retractionId() != null && needsRetraction(entry);
   }
 
-  /**
-   * Returns the state of the retraction of {@code entry}, or of that retraction's last resend. One
-   * that the destination may have lost is {@code UNDELIVERABLE}.
-   */
+  /** See {@link RetractedNotes#findRetractionState}. */
   public @Nullable OutboxState findRetractionState(OutboxEntry entry) {
-    OutboxState state = null;
-    for (Long nextId = entry.retractionId(); nextId != null && state != OutboxState.DELIVERED; ) {
-      OutboxEntry retraction = log.findEntry(nextId);
-      nextId = retraction == null ? null : retraction.resentAs();
-      state =
-          retraction == null || facilities.mayBeLost(retraction)
-              ? OutboxState.UNDELIVERABLE
-              : retraction.state();
-    }
-    return state;
+    return retractedNotes.findRetractionState(entry);
   }
 
   /** Returns the resend of {@code entry}; a cancelled one only if no other has followed it. */
@@ -193,7 +184,7 @@ public final class NoteRecalls {
   }
 
   private void markRetracted(OutboxEntry entry, long retractionId) {
-    log.markRetracted(entry, retractionId);
+    retractedNotes.markRetracted(entry, retractionId);
     recallListener.accept(entry.messageId());
   }
 

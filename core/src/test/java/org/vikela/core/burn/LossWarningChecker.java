@@ -70,7 +70,7 @@ final class LossWarningChecker {
 
   /**
    * Checks a {@code note} that no member has, once its sender has met every member. No news exists
-   * of a restore that its device has not detected, as in {@code SurvivingHolderTest}'s known issue.
+   * of a restore that its device has not detected, until a later header names a lost note.
    */
   void verifyLostNote(FacilityNote note, List<TestDevice> members) {
     if (!isDelivered(note)) {

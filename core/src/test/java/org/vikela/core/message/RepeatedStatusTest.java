@@ -118,6 +118,20 @@ class RepeatedStatusTest extends FacilityFixture {
     assertThat(readSentStatus().findState()).isEqualTo(ReferralState.ARRIVED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredSenderWhoNeverMeetsTheAuthorGetsItsStatusAgain(boolean isExpired) {
+    Runnable restorer = NoteFixture.backUpWithCounter(worker);
+    setState(dayNurse, ReferralState.SEEN);
+    network.runSessions(dayNurse, carrier, worker, carrier, dayNurse);
+    network.runFor(isExpired ? PAST_EXPIRY_MICROS : Micros.HOUR);
+
+    restorer.run();
+    network.runSessions(worker, carrier, worker, newNurse, dayNurse, secondCarrier, worker);
+
+    assertThat(readSentStatus().findState()).isEqualTo(ReferralState.SEEN);
+  }
+
   @Test
   void repeatsEndAlsoForAMemberWhoJoinsLater() {
     setState(dayNurse, ReferralState.SEEN);

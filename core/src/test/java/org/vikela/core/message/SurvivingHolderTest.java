@@ -229,7 +229,6 @@ class SurvivingHolderTest extends FacilityFixture {
   }
 
   @Test
-  @ExpectedToFail(message = "warning of an undetected restore")
   void noteThatAMembersUndetectedRestoreLostWarns() {
     removeMember(nightNurse, worker, dayNurse);
     members.remove(nightNurse);
@@ -245,6 +244,33 @@ class SurvivingHolderTest extends FacilityFixture {
     assertThat(isHeldWhole(messageId) || isWarned(messageId))
         .as("warning of an undetected restore")
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unconfirmedNoteWarnsOnlyUntilTwoMembersCoverIt(boolean isDeleted) {
+    long messageId = TestAttachments.sendReferral(worker, CLINIC, PHOTO);
+    network.runSessions(worker, dayNurse, worker);
+    if (isDeleted) {
+      new TestInbox(dayNurse).deleteEntry(1);
+    }
+    network.runFor(30 * Micros.DAY);
+    sendNote("next");
+    network.runSessions(worker, dayNurse, worker);
+    assertThat(isWarned(messageId)).isTrue();
+
+    network.runSessions(dayNurse, nightNurse);
+    network.runFor(30 * Micros.DAY);
+    sendNote("last");
+    network.runSessions(worker, nightNurse, worker);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.UNCONFIRMED);
+    assertThat(isWarned(messageId)).isFalse();
+    authority.revokeDevice(dayNurse, worker);
+    assertThat(isWarned(messageId)).isFalse();
+    addMember(newNurse);
+    authority.revokeDevice(nightNurse, worker);
+    assertThat(isWarned(messageId)).isTrue();
   }
 
   @Test

@@ -84,7 +84,7 @@ public final class Attachments {
 
   /**
    * Returns a request for each note to this device with unexpired attachments, as whole ones may
-   * lack their receipts. Those with pending ones come last. Reads every set.
+   * lack their receipts. Those with pending ones come first. Reads every set.
    *
    * @param isInInbox tests a sender's index and a message id
    */
@@ -97,9 +97,9 @@ public final class Attachments {
         AttachmentRequest request =
             new AttachmentRequest(set.sender, set.messageId, set.computeCompleteMask());
         if (listReceived(set.sender, set.messageId, List.of()).pending()) {
-          requests.addLast(request);
-        } else {
           requests.addFirst(request);
+        } else {
+          requests.addLast(request);
         }
       }
     }

@@ -63,10 +63,12 @@ final class LocalDelivery {
   private void deliverCopies() {
     int deliveredBytes = 0;
     for (Copy copy : new ArrayList<>(undelivered)) {
-      if (copy.getTokenCount() == 0
-          || !intake.isForThisDevice(copy.getStream())
-          || (relay.shared().entries().findDelivery(copy.getMessageId()) != null
-              && !relay.shared().entries().needsRepair(copy.getMessageId()))) {
+      if (copy.getTokenCount() == 0 || !intake.isForThisDevice(copy.getStream())) {
+        undelivered.remove(copy);
+      } else if (relay.shared().entries().findDelivery(copy.getMessageId()) != null
+          && !relay.shared().entries().needsRepair(copy.getMessageId())) {
+        // No peer offers this copy to a member who has become the only one.
+        intake.issueSoleReceiptIfDue(copy.getStream(), copy.getMessageId());
         undelivered.remove(copy);
       } else if (deliveredBytes >= MAX_BYTES_PER_COMMIT) {
         timer.scheduleAfter(Micros.MILLISECOND);

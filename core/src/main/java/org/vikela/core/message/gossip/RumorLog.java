@@ -111,10 +111,15 @@ public final class RumorLog {
     return true;
   }
 
+  /** Returns a view of the rumors that the next addition drops. */
+  public List<Rumor> listDroppedByNext() {
+    return rumors.subList(0, rumors.size() >= capacity ? capacity / 8 : 0);
+  }
+
   /** Adds {@code rumor} in place of a known one with its id, whose target may have lost it. */
   public void addAgain(Rumor rumor) {
     if (rumors.size() >= capacity) {
-      dropOldest(capacity / 8, retentionTest);
+      dropOldest(listDroppedByNext().size(), retentionTest);
     }
     rumor.learnedMinutes = getNowMinutes();
     index(rumor);

@@ -1,13 +1,18 @@
 package org.vikela.core.message.inbox;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.kernel.Epochs;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.note.CancelledRanges;
 import org.vikela.core.message.note.EpochStream;
+import org.vikela.core.message.note.ExpiryBounds;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.Predecessors;
 import org.vikela.core.message.note.StreamId;
@@ -18,6 +23,11 @@ final class CancelledNotes {
   private final Transaction transaction;
   private final RecordTable records;
   private final RecordWriter writer;
+
+  // The row that was read last. Each note reads its stream's row several times.
+  private @Nullable StreamId decodedStream;
+  private byte[] decodedRow = {};
+  private CancelledRanges decodedRanges = CancelledRanges.NONE;
 
   CancelledNotes(Transaction transaction, RecordTable records, RecordWriter writer) {
     this.transaction = transaction;
@@ -35,11 +45,14 @@ final class CancelledNotes {
    */
   List<Predecessors> listCancelledSequences(StreamId stream) {
     EpochStream anyEpoch = new EpochStream(stream, Epochs.NONE);
-    CancelledRanges merged = CancelledRanges.NONE;
+    List<Predecessors> stated = new ArrayList<>();
     for (Predecessors range : readRow(stream).ranges()) {
-      merged = merged.addRange(anyEpoch, range.firstSequence(), range.lastSequence());
+      stated.add(
+          new Predecessors(
+              anyEpoch, range.firstSequence(), range.lastSequence(), ExpiryBounds.NONE));
     }
-    List<Predecessors> ranges = new ArrayList<>(merged.ranges());
+    List<Predecessors> ranges =
+        new ArrayList<>(CancelledRanges.NONE.addRanges(new CancelledRanges(stated)).ranges());
     ranges.sort(Comparator.comparingLong(Predecessors::firstSequence));
     return ranges;
   }
@@ -47,15 +60,22 @@ final class CancelledNotes {
   /** Stores {@code stated}, and returns whether any of it was new. */
   boolean addRanges(CancelledRanges stated) {
     boolean changed = false;
-    for (Predecessors range : stated.ranges()) {
-      StreamId stream = range.source().stream();
+    Set<StreamId> streams = new TreeSet<>();
+    stated.ranges().forEach(range -> streams.add(range.source().stream()));
+    for (StreamId stream : streams) {
       CancelledRanges known = readRow(stream);
-      CancelledRanges merged =
-          known.addRange(range.source(), range.firstSequence(), range.lastSequence());
+      CancelledRanges added = stated.filterByStream(stream);
+      CancelledRanges merged = known.addRanges(added);
       if (!merged.equals(known)) {
         transaction.put(
             MessageTables.CANCELLED_RANGES, encodeKey(stream), merged.appendFields(new byte[0]));
-        unlistEntries(range);
+        added
+            .filterRanges(
+                range ->
+                    known.skipCancelled(range.source(), range.firstSequence())
+                        <= range.lastSequence())
+            .ranges()
+            .forEach(this::unlistEntries);
         changed = true;
       }
     }
@@ -78,7 +98,14 @@ final class CancelledNotes {
 
   CancelledRanges readRow(StreamId stream) {
     byte[] row = transaction.get(MessageTables.CANCELLED_RANGES, encodeKey(stream));
-    return row == null ? CancelledRanges.NONE : CancelledRanges.readFields(row, stream);
+    if (row == null) {
+      return CancelledRanges.NONE;
+    } else if (!stream.equals(decodedStream) || !Arrays.equals(row, decodedRow)) {
+      decodedStream = stream;
+      decodedRow = row;
+      decodedRanges = CancelledRanges.readFields(row, stream);
+    }
+    return decodedRanges;
   }
 
   private static byte[] encodeKey(StreamId stream) {

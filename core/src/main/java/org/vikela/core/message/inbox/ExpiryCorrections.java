@@ -54,7 +54,7 @@ final class ExpiryCorrections {
   void addPlaceholder(NoteHeader header) {
     PlaceholderFields fields = PlaceholderFields.readFrom(header);
     Row known = readRow(header.stream());
-    CancelledRanges expired = known.expired.addRanges(fields.expired());
+    CancelledRanges expired = known.expired.addRanges(fields.expired()).limitToNewest();
     List<Cancellation> cancellations = new ArrayList<>(known.cancellations);
     Cancellation added =
         new Cancellation(

@@ -40,10 +40,13 @@ import org.vikela.core.wire.MalformedDataException;
 public final class HeldRecords implements SharedItems {
   private static final Table TABLE = new Table(1052, "held_record");
 
-  /** With {@link #MAX_COUNT}, bounds the heap. A note beyond them marks only the present notes. */
+  /** With {@link #MAX_COUNT}, bounds the records that only count an urgent note. */
   private static final int MAX_COUNT_PER_SENDER = 256;
 
   private static final int MAX_COUNT = 4_096;
+
+  /** Leaves a record for each note that a device can hold back, if it retracts or corrects one. */
+  private static final int MAX_COUNT_WITH_REFERENCES = MAX_COUNT + 32_768;
 
   /** {@code record} has its note's age at {@code stampMicros} of the age clock as its delay. */
   private record Row(InboxRecord record, long stampMicros) {}
@@ -206,7 +209,11 @@ public final class HeldRecords implements SharedItems {
     listReferredIds(received).forEach(id -> markNote(received, id));
     Row known = getRows(sender).get(received.messageId());
     Row row = known == null ? new Row(received, clock.getAgeMicros()) : known;
-    if (known != null || (rowCount < MAX_COUNT && getRows(sender).size() < MAX_COUNT_PER_SENDER)) {
+    boolean hasSpace =
+        listReferredIds(received).isEmpty()
+            ? rowCount < MAX_COUNT && getRows(sender).size() < MAX_COUNT_PER_SENDER
+            : rowCount < MAX_COUNT_WITH_REFERENCES;
+    if (known != null || hasSpace) {
       NoteMetadata note =
           row.record
               .requireNote()

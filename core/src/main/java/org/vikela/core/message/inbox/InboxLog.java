@@ -298,6 +298,10 @@ public final class InboxLog {
     return payloads.containsKey(key) && !restored.containsKey(key);
   }
 
+  public boolean isCancelled(NoteHeader header) {
+    return getCancelledNotes().readRow(header.stream()).containsNote(header);
+  }
+
   void saveContent(NoteHeader header, NoteCipher.Plaintext plaintext) {
     ByteWriter row = new ByteWriter(ReceiptHash.RECEIPT_BYTES + plaintext.encoded().length);
     byte[] key = header.getSource().encodeNoteKey(header.sequence());

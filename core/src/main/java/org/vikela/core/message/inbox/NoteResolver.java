@@ -169,9 +169,14 @@ record NoteResolver(
         : getDecision(note.stream().sender(), retractedId, note.messageId());
   }
 
+  /** Of equally strong retractions, one that this inbox has can give its reason. */
   @Nullable Retraction findRetraction(InboxRecord note) {
+    int sender = note.stream().sender();
     return listRetractions(note).stream()
-        .max(Comparator.comparing(Retraction::verdict))
+        .max(
+            Comparator.comparing(Retraction::verdict)
+                .thenComparing(
+                    retraction -> records.findRecord(sender, retraction.messageId) != null))
         .orElse(null);
   }
 

@@ -13,6 +13,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.facility.FeedReader;
 import org.vikela.core.message.facility.SecondReceipt;
 import org.vikela.core.message.facility.SharedItems;
+import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.CancelledRanges;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.SendOrder;
@@ -32,16 +33,21 @@ public final class SharedEntries implements SharedItems {
 
   private final Membership membership;
   private final Inbox inbox;
+  private final RestoreDetector restoreDetector;
   private final InboxLog log;
   private final FacilityNotes notes;
   private final BiConsumer<NoteHeader, byte[]> replicationListener;
 
   /** {@code replicationListener} gets each recent note once, when two members have it. */
   public SharedEntries(
-      Membership membership, Inbox inbox, BiConsumer<NoteHeader, byte[]> replicationListener) {
+      Membership membership,
+      Incarnations incarnations,
+      Inbox inbox,
+      BiConsumer<NoteHeader, byte[]> replicationListener) {
     this.membership = membership;
     this.inbox = inbox;
     this.replicationListener = replicationListener;
+    restoreDetector = new RestoreDetector(membership, incarnations, inbox);
     log = inbox.getLog();
     notes = log.getFacilityNotes();
   }
@@ -117,6 +123,7 @@ public final class SharedEntries implements SharedItems {
     return log.getCancelledNotes()
         .readRow(stored.record.stream())
         .filterRanges(range -> range.lastSequence() < stored.record.sequence())
+        .limitToNewest()
         .appendFields(encodeRecord(exportRecord(stored)));
   }
 
@@ -177,6 +184,8 @@ public final class SharedEntries implements SharedItems {
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
     if (sender != null
         && membership.verifyHandset(sender, keys -> copy.isAuthentic(facility, keys))) {
+      // Only a note has its sender's signature.
+      restoreDetector.requireLatestDisk(copy.header(), copy.record()::isNote);
       inbox.acceptCopy(copy);
       recordReplication(copy.record(), true);
     }

@@ -53,10 +53,10 @@ public final class StatusEditor {
   }
 
   /**
-   * Returns the ids of up to {@code limit} listed notes of {@code sender} that have an outcome,
-   * latest first.
+   * Returns the ids of up to {@code limit} listed notes of {@code sender} that have an outcome, or
+   * are urgent and have any status, latest first.
    */
-  public List<Long> listIdsWithOutcome(int sender, int limit) {
+  public List<Long> listIdsToRestate(int sender, int limit) {
     List<Long> ids = new ArrayList<>();
     for (long index = log.getEntryCount(); index > 0 && ids.size() < limit; index--) {
       int summary = log.getSummaries().getSummary(index);
@@ -67,7 +67,9 @@ public final class StatusEditor {
       if (stored != null
           && stored.record.isNote()
           && StatusFacts.resolveStatus(stored.record.facts()).statements().stream()
-              .anyMatch(statement -> statement.state().isOutcome())) {
+              .anyMatch(
+                  statement ->
+                      statement.state().isOutcome() || stored.record.requireNote().urgent())) {
         ids.add(stored.record.messageId());
       }
     }

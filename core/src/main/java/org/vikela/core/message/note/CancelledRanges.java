@@ -3,7 +3,13 @@ package org.vikela.core.message.note;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -21,7 +27,7 @@ import org.vikela.core.wire.MalformedDataException;
 public record CancelledRanges(List<Predecessors> ranges) {
   public static final CancelledRanges NONE = new CancelledRanges(Collections.emptyList());
 
-  /** A range that this limit drops may be shown as a gap. */
+  /** Bounds what one header or summary states. A destination keeps every range. */
   private static final int MAX_RANGES = 256;
 
   /**
@@ -35,15 +41,15 @@ public record CancelledRanges(List<Predecessors> ranges) {
    */
   public static CancelledRanges readFields(byte[] fields, StreamId stream) {
     try {
-      CancelledRanges result = NONE;
+      List<Predecessors> stated = new ArrayList<>();
       for (byte[] encoded : new FieldReader(fields).listBytes(RANGE_TAG)) {
         Predecessors range = Predecessors.read(new ByteReader(encoded), stream);
         if (Member.getGenerationOf(range.source().stream().senderIncarnation())
             == Member.getGenerationOf(stream.senderIncarnation())) {
-          result = result.addRange(range.source(), range.firstSequence(), range.lastSequence());
+          stated.add(range);
         }
       }
-      return result;
+      return NONE.addRanges(new CancelledRanges(stated));
     } catch (MalformedDataException e) {
       return NONE;
     }
@@ -63,34 +69,50 @@ public record CancelledRanges(List<Predecessors> ranges) {
     return writer.toByteArray();
   }
 
-  /** Adds a range, and merges it with those that it overlaps or adjoins. */
+  /** As {@link #addRanges} for one range, followed by {@link #limitToNewest}. */
   public CancelledRanges addRange(EpochStream source, long firstSequence, long lastSequence) {
-    if (skipCancelled(source, firstSequence) > lastSequence) {
-      return this;
-    }
-    long first = firstSequence;
-    long last = lastSequence;
-    List<Predecessors> next = new ArrayList<>();
-    for (Predecessors range : ranges) {
-      if (range.source().equals(source)
-          && range.firstSequence() <= last + 1
-          && first <= range.lastSequence() + 1) {
-        first = Math.min(first, range.firstSequence());
-        last = Math.max(last, range.lastSequence());
-      } else {
-        next.add(range);
-      }
-    }
-    next.add(new Predecessors(source, first, last, ExpiryBounds.NONE));
-    return new CancelledRanges(next.subList(Math.max(0, next.size() - MAX_RANGES), next.size()));
+    Predecessors range = new Predecessors(source, firstSequence, lastSequence, ExpiryBounds.NONE);
+    return addRanges(new CancelledRanges(List.of(range))).limitToNewest();
   }
 
+  /** Adds each range that is new, and merges it with those that it overlaps or adjoins. */
   public CancelledRanges addRanges(CancelledRanges added) {
-    CancelledRanges result = this;
-    for (Predecessors range : added.ranges) {
-      result = result.addRange(range.source(), range.firstSequence(), range.lastSequence());
+    if (added.ranges.isEmpty()) {
+      return this;
     }
-    return result;
+    Set<Predecessors> merged = new LinkedHashSet<>(ranges);
+    Map<EpochStream, NavigableMap<Long, Predecessors>> indexes = new HashMap<>();
+    for (Predecessors range : ranges) {
+      indexes
+          .computeIfAbsent(range.source(), key -> new TreeMap<>())
+          .put(range.firstSequence(), range);
+    }
+    for (Predecessors range : added.ranges) {
+      NavigableMap<Long, Predecessors> index =
+          indexes.computeIfAbsent(range.source(), key -> new TreeMap<>());
+      long first = range.firstSequence();
+      long last = range.lastSequence();
+      Map.Entry<Long, Predecessors> previous = index.floorEntry(first);
+      if (first > last || (previous != null && previous.getValue().lastSequence() >= last)) {
+        continue;
+      }
+      for (Map.Entry<Long, Predecessors> touching = index.floorEntry(last + 1);
+          touching != null && touching.getValue().lastSequence() >= first - 1;
+          touching = index.floorEntry(last + 1)) {
+        first = Math.min(first, touching.getKey());
+        last = Math.max(last, touching.getValue().lastSequence());
+        merged.remove(index.remove(touching.getKey()));
+      }
+      Predecessors joined = new Predecessors(range.source(), first, last, ExpiryBounds.NONE);
+      index.put(first, joined);
+      merged.add(joined);
+    }
+    return new CancelledRanges(new ArrayList<>(merged));
+  }
+
+  public CancelledRanges limitToNewest() {
+    return new CancelledRanges(
+        ranges.subList(Math.max(0, ranges.size() - MAX_RANGES), ranges.size()));
   }
 
   public CancelledRanges filterRanges(Predicate<Predecessors> filter) {

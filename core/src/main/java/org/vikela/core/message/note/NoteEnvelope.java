@@ -63,6 +63,7 @@ public record NoteEnvelope(
   private static final int STATUS_TAG = 20;
   private static final int ONWARD_TAG = 21;
   private static final int GRANT_TAG = 22;
+  private static final int RESTATEMENT_TAG = 23;
 
   /** The end of the year 9999. */
   private static final long MAX_SENT_SECONDS = 253_402_300_799L;
@@ -101,6 +102,19 @@ public record NoteEnvelope(
     return new FieldWriter(new ByteWriter().writeRaw(envelope))
         .writeBytes(GRANT_TAG, grant)
         .toByteArray();
+  }
+
+  /** Returns the envelope of a status that only has the {@code ids} of retracted notes. */
+  public static byte[] encodeRestatement(byte[] ids) {
+    byte[] envelope = new NoteEnvelope(null, UNKNOWN_TIME, null, null).encode();
+    return new FieldWriter(new ByteWriter().writeRaw(envelope))
+        .writeBytes(RESTATEMENT_TAG, ids)
+        .toByteArray();
+  }
+
+  /** Returns the ids in a result of {@link #encodeRestatement}. */
+  public static ByteReader readRestatement(byte[] envelope) {
+    return readStatusFields(envelope).getSection(RESTATEMENT_TAG);
   }
 
   /** Returns the facts in a result of {@link #encodeStatus}. */

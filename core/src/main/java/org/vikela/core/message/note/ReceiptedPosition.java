@@ -8,8 +8,8 @@ import org.vikela.core.wire.FieldWriter;
 import org.vikela.core.wire.MalformedDataException;
 
 /**
- * The last personal note whose receipt the sender had when she sealed a header. A receipt follows
- * its commit, so a destination that has not passed this position runs on an old disk.
+ * A note whose receipt the sender had when she sealed a header. A receipt follows its commit, so a
+ * destination that has not passed the last one runs on an old disk.
  */
 public record ReceiptedPosition(EpochStream source, long sequence) {
   private static final int POSITION_TAG = 21;
@@ -28,7 +28,11 @@ public record ReceiptedPosition(EpochStream source, long sequence) {
     if (!fields.hasField(POSITION_TAG)) {
       return null;
     }
-    ByteReader reader = fields.getSection(POSITION_TAG);
+    return read(fields.getSection(POSITION_TAG), header);
+  }
+
+  /** Reads the rest of {@code reader} as a position before the note with {@code header}. */
+  static ReceiptedPosition read(ByteReader reader, NoteHeader header) {
     long sequence = reader.readVarint();
     if (!reader.hasRemaining()) {
       return new ReceiptedPosition(header.getSource(), sequence);
@@ -47,15 +51,26 @@ public record ReceiptedPosition(EpochStream source, long sequence) {
    * Returns {@code header} with this position, if both have one sender and one destination disk.
    */
   public NoteHeader addToHeader(NoteHeader header) {
-    if (source.stream().sender() != header.stream().sender()
-        || source.stream().destinationIncarnation() != header.stream().destinationIncarnation()) {
+    if (!hasEndsOf(header)) {
       return header;
     }
-    ByteWriter position = new ByteWriter().writeVarint(sequence);
-    if (!source.equals(header.getSource())) {
-      position.writeVarint(source.stream().senderIncarnation()).writeVarint(source.epoch());
-    }
-    return FacilityFields.addFields(
-        header, new FieldWriter().writeBytes(POSITION_TAG, position.toByteArray()));
+    byte[] encoded = write(new ByteWriter(), header).toByteArray();
+    return FacilityFields.addFields(header, new FieldWriter().writeBytes(POSITION_TAG, encoded));
+  }
+
+  public SendOrder getOrder() {
+    return SendOrder.of(source.stream(), sequence);
+  }
+
+  boolean hasEndsOf(NoteHeader header) {
+    return source.stream().sender() == header.stream().sender()
+        && source.stream().destinationIncarnation() == header.stream().destinationIncarnation();
+  }
+
+  ByteWriter write(ByteWriter writer, NoteHeader header) {
+    writer.writeVarint(sequence);
+    return source.equals(header.getSource())
+        ? writer
+        : writer.writeVarint(source.stream().senderIncarnation()).writeVarint(source.epoch());
   }
 }

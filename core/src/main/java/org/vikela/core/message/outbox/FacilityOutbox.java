@@ -417,6 +417,11 @@ public final class FacilityOutbox {
     int destination = note.header().stream().destination();
     if (membership.findFacility(destination) != null) {
       addClaims(note, fragment == null ? Part.TEXT : Part.FRAGMENT, 0, holding);
+      if (hash.equals(note.hash())) {
+        boolean wasCovered =
+            holders.isCovered(note.header(), other -> !other.equals(holding.holder()));
+        getProofs().recordHolding(note, holding, buffer, wasCovered);
+      }
     }
     for (Coverage coverage : Coverage.decodeAll(holding.coverage())) {
       NoteHeader anchor = findAnchor(coverage, hash.equals(note.hash()) ? note : null);

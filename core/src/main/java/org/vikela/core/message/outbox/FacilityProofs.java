@@ -1,10 +1,15 @@
 package org.vikela.core.message.outbox;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.buffer.Copy;
+import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.FacilityFields;
+import org.vikela.core.message.note.HeldPosition;
+import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.Predecessors;
@@ -53,13 +58,28 @@ record FacilityProofs(Transaction transaction, Membership membership) {
     if (last == null
         || last.source().stream().destinationIncarnation()
             != header.stream().destinationIncarnation()
-        || SendOrder.of(header).isAfter(SendOrder.of(last.source().stream(), last.sequence()))) {
+        || SendOrder.of(header).isAfter(last.getOrder())) {
       ByteWriter row = header.stream().write(new ByteWriter());
       saveRow(
           destination,
           PERSONAL_ROW,
           row.writeVarint(header.getSource().epoch()).writeVarint(header.sequence()));
     }
+  }
+
+  /**
+   * Records the disks that a receipt of the facility's {@code note} names.
+   *
+   * @param wasCovered whether an earlier receipt of the same holder has covered the note
+   */
+  void recordHolding(SentNote note, Holding holding, CopyBuffer buffer, boolean wasCovered) {
+    Copy copy = buffer.findCopy(note.hash().messageId());
+    new HeldPositions(transaction, membership, note.header().stream().destination())
+        .recordHolding(
+            note.header(),
+            holding,
+            () -> copy == null ? List.of() : HeldPosition.listIn(buffer.readHeader(copy)),
+            wasCovered);
   }
 
   /** Records that any note has expired with no receipt. */
@@ -107,10 +127,12 @@ record FacilityProofs(Transaction transaction, Membership membership) {
     }
     SendOrder receipted = findReceipted(destination);
     NoteHeader listed = OutboundStream.load(transaction, destination).addOmittedEpochs(header);
-    return FacilityFields.addProofs(
-        new ExpiredPositions(transaction, destination).addToHeader(listed),
-        receipted,
-        previous.isAfter(receipted) ? findSealedId(destination, previous) : null);
+    return new HeldPositions(transaction, membership, destination)
+        .addToHeader(
+            FacilityFields.addProofs(
+                new ExpiredPositions(transaction, destination).addToHeader(listed),
+                receipted,
+                previous.isAfter(receipted) ? findSealedId(destination, previous) : null));
   }
 
   /** Adds the proofs of the {@code cancelled} note to the header of its {@code placeholder}. */

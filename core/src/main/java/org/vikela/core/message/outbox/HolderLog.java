@@ -86,12 +86,20 @@ public final class HolderLog {
 
   /** Returns whether a disk that fails {@code isLost} has the own note with {@code header}. */
   boolean isCovered(NoteHeader header, Predicate<Holder> isLost) {
+    return countCoveringDevices(header, isLost) > 0;
+  }
+
+  /** Counts the devices with such a disk. */
+  long countCoveringDevices(NoteHeader header, Predicate<Holder> isLost) {
     byte[] key = header.stream().write(new ByteWriter()).toByteArray();
     return decodeRow(transaction.get(COVERAGE_TABLE, key)).entrySet().stream()
-        .anyMatch(
+        .filter(
             entry ->
                 entry.getValue().containsSequence(header.sequence())
-                    && !isLost.test(entry.getKey()));
+                    && !isLost.test(entry.getKey()))
+        .map(entry -> entry.getKey().deviceIndex())
+        .distinct()
+        .count();
   }
 
   private static Map<Holder, SequenceRanges> decodeRow(byte @Nullable [] row) {

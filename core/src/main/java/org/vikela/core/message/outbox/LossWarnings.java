@@ -137,7 +137,8 @@ record LossWarnings(
 
   /**
    * A phone that never returns announces nothing, so a second receipt that has provably had the
-   * note's lifetime once more is evidence too. An unnamed holder is any member.
+   * note's lifetime once more is evidence too. An unnamed holder is any member. Later receipts of
+   * two surviving members that cover the note replace its second receipt.
    */
   boolean isSecondReceiptMissing(SentNote note, OutboxEntry entry, ReplicationRow row) {
     boolean unnamed =
@@ -146,7 +147,15 @@ record LossWarnings(
     long timeoutMicros = entry.ttlMicros() + GracePeriod.computeMicros(entry.ttlMicros());
     boolean severalMembers = membership.listRecipients(entry.destination().index()).size() > 1;
     return entry.destination().revoked()
-        || (severalMembers && entry.age().minimumMicros() >= timeoutMicros)
-        || (unnamed && (!severalMembers || mayHaveLostMemberSince(note)));
+        || (((severalMembers && entry.age().minimumMicros() >= timeoutMicros)
+                || (unnamed && (!severalMembers || mayHaveLostMemberSince(note))))
+            && !isCoveredTwice(note));
+  }
+
+  private boolean isCoveredTwice(SentNote note) {
+    NoteHeader header = note.header();
+    return holders.countCoveringDevices(header, createLossFilter(header.stream().destination()))
+            >= 2
+        && !hasAddedAttachment(note);
   }
 }

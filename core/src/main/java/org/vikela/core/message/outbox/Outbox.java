@@ -59,6 +59,7 @@ public final class Outbox {
   private final NoteResealer resealer;
   private final FacilityOutbox facilities;
   private final StatusSupport statusSupport;
+  private final RetractedNotes retractedNotes;
 
   public Outbox(
       Kernel kernel,
@@ -84,6 +85,7 @@ public final class Outbox {
     facilities =
         new FacilityOutbox(
             transaction, membership, incarnations, buffer, log, pending, sentAttachments);
+    retractedNotes = new RetractedNotes(transaction, log, facilities);
     pending.setExpiryListener(
         new ExpiryNotices(kernel, membership, buffer, facilities, cipher)::announceExpiries);
     resealer =
@@ -111,6 +113,10 @@ public final class Outbox {
 
   public StatusSupport getStatusSupport() {
     return statusSupport;
+  }
+
+  public RetractedNotes getRetractedNotes() {
+    return retractedNotes;
   }
 
   public FacilityOutbox getFacilities() {

@@ -11,9 +11,11 @@ import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.note.Holder;
+import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SealedNote;
+import org.vikela.core.wire.ByteReader;
 
 /** What statuses need from the outbox: own copies that have no row, and the receipts. */
 public final class StatusSupport {
@@ -56,6 +58,18 @@ public final class StatusSupport {
         && envelope.senderStamp() != 0
         && content != null
         && !content.retraction();
+  }
+
+  /** Returns the indexes of the destinations that committed notes have had. */
+  public List<Integer> listDestinations() {
+    List<Integer> indexes = new ArrayList<>();
+    kernel
+        .getTransaction()
+        .getCommitted()
+        .scan(
+            MessageTables.OUTBOUND_STREAM,
+            (key, row) -> indexes.add((int) new ByteReader(key).readLong()));
+    return indexes;
   }
 
   void notifyReceiptListeners(ReceiptHash hash, @Nullable Holder holder) {

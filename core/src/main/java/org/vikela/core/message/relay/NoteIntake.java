@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
-import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Age;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.kernel.Micros;
@@ -20,6 +19,7 @@ import org.vikela.core.message.api.NoteEvent.CopyHeld.Cause;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.gossip.Rumor;
+import org.vikela.core.message.inbox.RestoreDetector;
 import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.note.Fragment;
 import org.vikela.core.message.note.GracePeriod;
@@ -37,6 +37,8 @@ public final class NoteIntake {
 
   /** Flash that arriving notes leave free, so that the commit of one batch fits. */
   public static final long INBOX_RESERVE_BYTES = 1L << 20;
+
+  private static final int REAPPLIED_PLACEHOLDER_COUNT = 8;
 
   private final Kernel kernel;
   private final Membership membership;
@@ -367,15 +369,9 @@ public final class NoteIntake {
   private Reply deliver(SealedNote note, Age age, int tokenCount, int sourceIndex) {
     StreamId stream = note.header().stream();
     Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    Member facility = membership.findFacility(stream.destination());
-    if (sender != null
-        && facility == null
-        && membership.getStanding(sender.index(), stream.senderIncarnation()) != Standing.REVOKED
-        && (relay.incarnations().mayHaveHad(stream.destinationIncarnation())
-            || (stream.destinationIncarnation() == kernel.getIncarnation()
-                && relay.inbox().lacksReceiptedNote(note.header())))
-        && relay.inbox().isAuthentic(note, sender)) {
-      throw relay.incarnations().createFenceAbove(stream.destinationIncarnation());
+    if (sender != null) {
+      new RestoreDetector(membership, relay.incarnations(), relay.inbox())
+          .requireLatestDisk(note.header(), () -> relay.inbox().isAuthentic(note, sender));
     }
     if (sender == null || !canAppendFrom(stream)) {
       return Reply.REFUSED;
@@ -385,10 +381,7 @@ public final class NoteIntake {
     } else if (note.header().isFragment()) {
       return deliverFragment(note, sender, sourceIndex);
     }
-    buffer
-        .getPlaceholders()
-        .listPlaceholdersFor(note.header())
-        .forEach(placeholder -> applyPlaceholder(placeholder.note()));
+    applyPlaceholdersFor(note.header());
     // A device has one copy of a note: a member that carries it does not also hold it back.
     boolean carried = buffer.findCopy(note.getMessageId()) != null;
     int tokenGiver = tokenCount > 0 && !carried ? sourceIndex : CopyHeld.NO_PEER;
@@ -399,7 +392,19 @@ public final class NoteIntake {
     return answerDelivery(note, sourceIndex);
   }
 
-  private void issueSoleReceiptIfDue(StreamId stream, long messageId) {
+  /** The inbox stores a cancellation, but keeps a placeholder's proofs only in its heap. */
+  private void applyPlaceholdersFor(NoteHeader successor) {
+    List<Placeholder> placeholders = buffer.getPlaceholders().listPlaceholdersFor(successor);
+    for (int index = 0; index < placeholders.size(); index++) {
+      SealedNote placeholder = placeholders.get(index).note();
+      if (index >= placeholders.size() - REAPPLIED_PLACEHOLDER_COUNT
+          || !relay.inbox().getLog().isCancelled(placeholder.header())) {
+        applyPlaceholder(placeholder);
+      }
+    }
+  }
+
+  public void issueSoleReceiptIfDue(StreamId stream, long messageId) {
     if (stream.destination() != selfIndex
         && membership.listRecipients(stream.destination()).size() == 1) {
       issueSoleReceiptIfDue(messageId);

@@ -27,6 +27,7 @@ import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.outbox.Outbox;
+import org.vikela.core.message.status.RetractionRestater;
 import org.vikela.core.message.status.StatusReceiver;
 import org.vikela.core.message.status.StatusSender;
 
@@ -74,7 +75,8 @@ public record Relay(
     SecondReceipts secondReceipts =
         new SecondReceipts(
             kernel, membership, incarnations, receipts, buffer, outbox.getFacilities(), changes);
-    SharedEntries entries = new SharedEntries(membership, inbox, secondReceipts::issueAsHolder);
+    SharedEntries entries =
+        new SharedEntries(membership, incarnations, inbox, secondReceipts::issueAsHolder);
     InboxLog inboxLog = inbox.getLog();
     ReceivedAttachments fragments =
         createFragments(kernel, membership, attachments, inboxLog, entries);
@@ -97,7 +99,7 @@ public record Relay(
             InboxFeeds.load(kernel, membership, changeLog, inbox, forms));
     ResetNotices notices =
         new ResetNotices(kernel, membership, incarnations, buffer, outbox, changes);
-    StatusReceiver statuses = new StatusReceiver(kernel, membership, outbox, inboxLog.getOnward());
+    StatusReceiver statuses = new StatusReceiver(kernel, membership, outbox, inboxLog);
     Relay relay =
         new Relay(
             buffer,
@@ -123,7 +125,7 @@ public record Relay(
             shared,
             notices,
             compression,
-            new AttachmentRequests(kernel, membership, notices, outbox, changes),
+            new AttachmentRequests(kernel, membership, incarnations, notices, outbox, changes),
             new RepairRequests(kernel, membership, inbox, buffer, changes),
             publisher,
             new CursorCache(kernel.getClock(), membership, buffer),
@@ -147,6 +149,8 @@ public record Relay(
             new CarriedCopyEraser(kernel.getTransaction(), membership, buffer, cipher)
                 ::eraseCopies);
     notices.addFenceListener(statusSender::resendStatuses);
+    notices.addFenceListener(
+        new RetractionRestater(kernel, membership, incarnations, outbox)::onDeviceChanged);
     if (kernel.isFencedAtBoot()) {
       requestAttachments(inbox.getLog()::hasNote);
     }
@@ -180,9 +184,7 @@ public record Relay(
         && (note.stream().senderIncarnation() < incarnations.getIncarnation(sender)
             || note.stream().destinationIncarnation() < kernel.getIncarnation())
         && isPending(sender.index(), note.messageId())) {
-      attachmentRequests.issueRequest(
-          new AttachmentRequest(sender.index(), note.messageId(), 0),
-          incarnations.getOwnAnnouncement());
+      attachmentRequests.issueRequest(new AttachmentRequest(sender.index(), note.messageId(), 0));
     }
   }
 
@@ -193,7 +195,7 @@ public record Relay(
   /** {@code filter} tests a sender's index and a message id. */
   private void requestAttachments(BiPredicate<Integer, Long> filter) {
     for (AttachmentRequest request : attachments.listRequests(filter)) {
-      attachmentRequests.issueRequest(request, incarnations.getOwnAnnouncement());
+      attachmentRequests.issueRequest(request);
     }
   }
 

@@ -35,9 +35,10 @@ import org.vikela.core.wire.ByteWriter;
 
 /**
  * Ends the streams that fencing, replacement or revocation made undeliverable. A notice is an
- * {@link Announcement} for one village: the fenced device's own, or that of a sender whose stale
- * note was seen. It travels toward that village and floods only there. A facility member's own
- * notice floods every village, as any sender may have a note that only her disk held.
+ * {@link Announcement} for one village: the fenced device's own, that of a destination of its
+ * notes, or that of a sender whose stale note was seen. It travels toward that village and floods
+ * only there. A facility member's own notice floods every village, as any sender may have a note
+ * that only her disk held.
  *
  * <p>Its content is the signature's first 4 bytes XOR the village index, then the announcement.
  */
@@ -75,6 +76,12 @@ public final class ResetNotices implements Topic {
     membership.addListener(this::onMemberChanged);
     if (kernel.isFencedAtBoot()) {
       addNotice(incarnations.getOwnAnnouncement(), membership.getSelf());
+      // The authors of the statuses that this disk has lost send them again.
+      outbox.getStatusSupport().listDestinations().stream()
+          .flatMap(destination -> membership.listRecipients(destination).stream())
+          .map(membership::findMember)
+          .filter(Objects::nonNull)
+          .forEach(author -> addNotice(incarnations.getOwnAnnouncement(), author));
     }
   }
 

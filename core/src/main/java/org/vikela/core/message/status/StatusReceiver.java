@@ -2,6 +2,7 @@ package org.vikela.core.message.status;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -14,7 +15,9 @@ import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.Fact;
 import org.vikela.core.message.inbox.Facts;
+import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.OnwardFacts;
+import org.vikela.core.message.inbox.RestatedRetractions;
 import org.vikela.core.message.inbox.StatusFacts;
 import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.MessageTables;
@@ -51,13 +54,15 @@ public final class StatusReceiver {
   private final Membership membership;
   private final Outbox outbox;
   private final OutboxLog log;
+  private final InboxLog inbox;
   private final OnwardFacts onward;
   private final TieredTable rows;
   private final NoteCipher cipher;
   private final List<Consumer<OutboxEntry>> changeListeners = new ArrayList<>();
 
-  public StatusReceiver(Kernel kernel, Membership membership, Outbox outbox, OnwardFacts onward) {
-    this.onward = onward;
+  public StatusReceiver(Kernel kernel, Membership membership, Outbox outbox, InboxLog inbox) {
+    this.inbox = inbox;
+    onward = inbox.getOnward();
     this.kernel = kernel;
     this.membership = membership;
     this.outbox = outbox;
@@ -111,9 +116,12 @@ public final class StatusReceiver {
   /** Merges a sealed status from {@code sender}, and passes on its receipt if it is confirmed. */
   public Result receiveStatus(SealedNote note, Member sender, Consumer<byte[]> receiptConsumer) {
     NoteCipher.Plaintext plaintext = cipher.open(note, sender);
-    Long messageId = plaintext == null ? null : plaintext.envelope().messageId();
-    if (plaintext == null || messageId == null) {
+    if (plaintext == null) {
       return Result.UNUSABLE;
+    }
+    Long messageId = plaintext.envelope().messageId();
+    if (messageId == null) {
+      return receiveRestatement(note.header(), plaintext, receiptConsumer);
     }
     Facts facts;
     OnwardGrant grant;
@@ -128,6 +136,23 @@ public final class StatusReceiver {
       receiptConsumer.accept(plaintext.receipt());
     }
     return result;
+  }
+
+  /** Applies what {@link RetractionRestater} has sealed. It concerns only its sender's notes. */
+  private Result receiveRestatement(
+      NoteHeader header, NoteCipher.Plaintext plaintext, Consumer<byte[]> receiptConsumer) {
+    Map<Long, Long> retractionIdsByNote;
+    try {
+      retractionIdsByNote =
+          RetractionRestater.readIds(NoteEnvelope.readRestatement(plaintext.encoded()));
+    } catch (MalformedDataException e) {
+      return Result.UNUSABLE;
+    }
+    retractionIdsByNote.forEach(
+        (noteId, retractionId) ->
+            new RestatedRetractions(inbox).markRetracted(header.stream(), noteId, retractionId));
+    receiptConsumer.accept(plaintext.receipt());
+    return Result.CONFIRMED;
   }
 
   /** {@code grant} is null unless {@code messageId} is an onward note of this device's facility. */

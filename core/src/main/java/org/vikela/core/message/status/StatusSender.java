@@ -140,8 +140,8 @@ public final class StatusSender {
   }
 
   /**
-   * Sends its unexpired statuses and the earlier outcomes again to a device that was restored, and
-   * may have lost them.
+   * Sends its unexpired statuses again to a device that was restored, and may have lost them, and
+   * also the earlier ones of urgent notes or with an outcome.
    */
   public void resendStatuses(int recipient) {
     repeater.onDeviceFenced(recipient);
@@ -160,7 +160,7 @@ public final class StatusSender {
     if (!kernel.hasSpareSpace() || membership.isWithdrawn()) {
       return;
     }
-    for (long messageId : editor.listIdsWithOutcome(recipient, MAX_RESENT_OUTCOME_COUNT)) {
+    for (long messageId : editor.listIdsToRestate(recipient, MAX_RESENT_OUTCOME_COUNT)) {
       InboxRecord record = editor.findRecord(messageId);
       if (record != null
           && !unexpiredIds.contains(messageId)
@@ -310,7 +310,7 @@ public final class StatusSender {
     kernel.getTransaction().put(TABLE, key.encode(), status.encode());
   }
 
-  private static NoteHeader createHeader(StreamId stream) {
+  static NoteHeader createHeader(StreamId stream) {
     return new NoteHeader(
         stream,
         Epochs.NONE,

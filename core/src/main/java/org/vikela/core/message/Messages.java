@@ -89,9 +89,7 @@ public final class Messages {
     protocol =
         new MessageProtocol(kernel, membership, sessions, uplinks, discovery, routing, relay);
     sessions.register(Channel.MESSAGE, protocol);
-    sessions.registerRecovery(
-        recoveries ->
-            RecoveryExchange.createProtocol(kernel, membership, discovery, recoveries, relay));
+    RecoveryExchange.registerProtocol(kernel, membership, sessions, discovery, relay);
     sessions.register(Channel.ATTACHMENT, protocol::openAttachmentChannel);
     outboxLog = relay.outbox().getLog();
     corrections = new SentCorrections(kernel.getTransaction(), membership, outboxLog);

@@ -9,9 +9,9 @@ import org.vikela.core.message.facility.Feed;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.session.Conversation;
-import org.vikela.core.session.Protocol;
 import org.vikela.core.session.Recoveries;
 import org.vikela.core.session.Session;
+import org.vikela.core.session.Sessions;
 import org.vikela.core.wire.ByteReader;
 
 /**
@@ -33,18 +33,17 @@ public final class RecoveryExchange implements Conversation {
     this.hasEnergyFor = hasEnergyFor;
   }
 
-  public static Protocol createProtocol(
-      Kernel kernel,
-      Membership membership,
-      Discovery discovery,
-      Recoveries recoveries,
-      Relay relay) {
-    return session ->
-        new RecoveryExchange(
-            session,
-            new MemberSync(session, membership, relay, new NoteIntake(kernel, membership, relay)),
-            recoveries,
-            discovery::hasSpareEnergy);
+  public static void registerProtocol(
+      Kernel kernel, Membership membership, Sessions sessions, Discovery discovery, Relay relay) {
+    sessions.registerRecovery(
+        recoveries ->
+            session ->
+                new RecoveryExchange(
+                    session,
+                    new MemberSync(
+                        session, membership, relay, new NoteIntake(kernel, membership, relay)),
+                    recoveries,
+                    discovery::hasSpareEnergy));
   }
 
   @Override

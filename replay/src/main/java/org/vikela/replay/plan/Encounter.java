@@ -1,5 +1,7 @@
 package org.vikela.replay.plan;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.function.IntUnaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,10 +21,20 @@ public record Encounter(List<Stay> stays, List<Contact> contacts, List<Gathering
     return new Encounter(List.of(stay), List.of(), List.of());
   }
 
-  /** Returns the device whose home replayer arbitrates: the first with the longest stay. O(n). */
-  public int findArbiterDevice() {
+  /**
+   * Returns a device whose home replayer arbitrates. That is the home whose devices stay longest in
+   * sum, so that the fewest steps cross the network; of equal ones, the first to arrive. O(n).
+   */
+  public int findArbiterDevice(IntUnaryOperator homeByDevice) {
+    Int2LongOpenHashMap microsByHome = new Int2LongOpenHashMap(2);
+    for (Stay stay : stays) {
+      microsByHome.addTo(
+          homeByDevice.applyAsInt(stay.device()), stay.endMicros() - stay.startMicros());
+    }
     return Collections.max(
-            stays, Comparator.comparingLong(stay -> stay.endMicros() - stay.startMicros()))
+            stays,
+            Comparator.comparingLong(
+                stay -> microsByHome.get(homeByDevice.applyAsInt(stay.device()))))
         .device();
   }
 }

@@ -9,6 +9,9 @@ public interface RemotePort {
   /** Returns whether this replayer is the home of {@code device}. */
   boolean isLocal(int device);
 
+  /** Returns the index of the home replayer of {@code device}. */
+  int getHome(int device);
+
   /** Calls {@link Scheduler#admitDevice} on the home replayer of {@code arbiterDevice}. */
   void delegateDevice(int arbiterDevice, Stay stay, Handover handover);
 

@@ -242,7 +242,7 @@ public final class Scheduler {
   }
 
   private void planAssignments(Encounter encounter, long rank) {
-    int arbiterDevice = encounter.findArbiterDevice();
+    int arbiterDevice = encounter.findArbiterDevice(remote::getHome);
     EncounterTask task =
         remote.isLocal(arbiterDevice) ? new EncounterTask(host, encounter, rank) : null;
     for (Stay stay : encounter.stays()) {

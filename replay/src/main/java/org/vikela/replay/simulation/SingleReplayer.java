@@ -13,6 +13,11 @@ public final class SingleReplayer implements RemotePort {
   }
 
   @Override
+  public int getHome(int device) {
+    return 0;
+  }
+
+  @Override
   public void delegateDevice(int arbiterDevice, Stay stay, Handover handover) {
     throw createError(stay);
   }

@@ -36,7 +36,7 @@ final class Peers implements RemotePort {
   Set<Integer> findNeighbors(Collection<Encounter> encounters) {
     Set<Integer> neighbors = new TreeSet<>();
     for (Encounter encounter : encounters) {
-      int arbiter = placement.getReplayer(encounter.findArbiterDevice());
+      int arbiter = getHome(encounter.findArbiterDevice(this::getHome));
       for (Stay stay : encounter.stays()) {
         int home = placement.getReplayer(stay.device());
         if ((home == replayer) != (arbiter == replayer)) {
@@ -94,6 +94,11 @@ final class Peers implements RemotePort {
   @Override
   public boolean isLocal(int device) {
     return placement.getReplayer(device) == replayer;
+  }
+
+  @Override
+  public int getHome(int device) {
+    return placement.getReplayer(device);
   }
 
   @Override

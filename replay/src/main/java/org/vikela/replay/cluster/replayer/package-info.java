@@ -3,7 +3,7 @@
  *
  * <p>Each device has a <b>home</b> replayer, which holds its radio state, and a <b>host</b>
  * process, which holds its program and disk. An <b>encounter</b> is a set of overlapping contacts,
- * and a <b>stay</b> is one device's interval in it. The home of the device with the longest stay is
+ * and a <b>stay</b> is one device's interval in it. The home whose devices stay longest in sum is
  * the <b>arbiter</b>, to which the other homes delegate their devices. All of this follows from the
  * scenario, so nothing is elected.
  *

@@ -33,7 +33,7 @@ public final class ByteInput {
   }
 
   /** Reads a number of elements, each of which takes at least one byte. */
-  int readCount() {
+  public int readCount() {
     int count = readInt();
     Objects.checkFromIndexSize(offset, count, bytes.length);
     return count;

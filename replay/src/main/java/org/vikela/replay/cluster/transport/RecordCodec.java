@@ -1,7 +1,5 @@
 package org.vikela.replay.cluster.transport;
 
-import java.util.Map;
-import org.vikela.core.platform.RadioEvent.AdvertHeard;
 import org.vikela.core.wire.MalformedDataException;
 import org.vikela.history.codec.ByteInput;
 import org.vikela.history.codec.ByteOutput;
@@ -9,7 +7,8 @@ import org.vikela.history.codec.ValueCodec;
 
 /**
  * Encodes the messages of one connection, for a process of the same build. They must be decoded in
- * the order of encoding; see {@link AdvertCache}. One thread at a time may encode, and one decode.
+ * the order of encoding; see {@link EventListCodec}. One thread at a time may encode, and one
+ * decode.
  */
 public final class RecordCodec<T> {
   private static final int MAX_RETAINED_BYTES = 1 << 20;
@@ -20,7 +19,7 @@ public final class RecordCodec<T> {
 
   public RecordCodec(Class<T> type) {
     this.type = type;
-    codec = ValueCodec.forType(type, Map.of(AdvertHeard.class, AdvertCache.createCodec()));
+    codec = ValueCodec.forType(type, EventListCodec.createOverrides());
   }
 
   public byte[] encode(T value) {

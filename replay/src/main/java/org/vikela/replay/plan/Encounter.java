@@ -1,10 +1,10 @@
 package org.vikela.replay.plan;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.function.IntUnaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.vikela.scenario.Contact;
 import org.vikela.scenario.Gathering;
 

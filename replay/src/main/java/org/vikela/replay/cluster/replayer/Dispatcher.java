@@ -151,7 +151,11 @@ final class Dispatcher implements Connection.Listener<Message> {
 
   private void handlePeerMessage(
       Connection<Message> connection, Message.PeerHello hello, Message message) {
-    if (message instanceof Message.Clock clock) {
+    if (message instanceof Message.StepReply reply) {
+      // The encounter continues on this thread, which must not hold up the peers' executor. A
+      // connection that is not current has no pending step.
+      components.peers().getPeer(hello.replayer()).getLink().completeStep(reply);
+    } else if (message instanceof Message.Clock clock) {
       if (clock.mayHaveClients()) {
         components.clock().getJumps().startRecording();
       }

@@ -125,8 +125,6 @@ final class Peer {
     if (message instanceof Message.Step step) {
       step.requests().forEach(request -> raiseSharedMicros(request.timeMicros()));
       outbound.forwardStep(connection, step);
-    } else if (message instanceof Message.StepReply reply) {
-      link.completeStep(reply);
     } else if (message instanceof Message.Delegate delegate) {
       inbound.admitDevice(delegate);
     } else if (message instanceof Message.Return returned) {

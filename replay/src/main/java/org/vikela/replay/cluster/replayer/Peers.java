@@ -56,6 +56,10 @@ final class Peers implements RemotePort {
                 .thenComposeAsync(peer::stepHandsets, executor));
   }
 
+  Peer getPeer(int index) {
+    return Objects.requireNonNull(peersByReplayer.get(index), "a peer has different contacts");
+  }
+
   Map<Integer, Peer> getPeersByReplayer() {
     return peersByReplayer;
   }
@@ -70,7 +74,7 @@ final class Peers implements RemotePort {
   }
 
   void runWithPeer(int index, Consumer<Peer> action) {
-    Peer peer = Objects.requireNonNull(peersByReplayer.get(index), "a peer has different contacts");
+    Peer peer = getPeer(index);
     executor.execute(() -> action.accept(peer));
   }
 

@@ -2,6 +2,7 @@ package org.vikela.replay.cluster.replayer;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,10 @@ record RoutingDriver(
       }
       part.indexes().add(index);
     }
+    // The longest round trips start first: those to other replayers, and of them the largest.
+    parts.sort(
+        Comparator.comparingInt(
+            next -> next.driver() instanceof LocalDevices ? 0 : -next.indexes().size()));
     return parts;
   }
 

@@ -32,6 +32,7 @@ public record ThreadPlan(
   private static final int BLOCKING_WORKER_COUNT = 48;
 
   private static final int MAX_BLOCKING_STEP_THREADS = 16;
+  private static final int MAX_BLOCKING_LOOP_THREADS = 4;
 
   /**
    * Returns the plan of a machine whose {@code hostCount} hosts run {@code deviceCount} devices.
@@ -51,7 +52,7 @@ public record ThreadPlan(
           0,
           stepThreadCount,
           BLOCKING_WORKER_COUNT,
-          1,
+          Math.min(coreCount, MAX_BLOCKING_LOOP_THREADS),
           Math.min(coreCount, MAX_SHARD_COUNT),
           false);
     }

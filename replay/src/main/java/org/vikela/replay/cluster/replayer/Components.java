@@ -73,7 +73,10 @@ record Components(
             MIN_LOG_BYTES + LOG_BYTES_PER_DEVICE * deviceCount,
             file -> file.content().getChannel().force(false));
     Consumer<HistoryRecord> recorder = checkpointLog::addRecord;
-    ParallelLoop loop = new WorkerPool(threads.loopThreadCount());
+    ParallelLoop loop =
+        threads.isPolling()
+            ? new WorkerPool(threads.loopThreadCount())
+            : new HelperLoop(threads.loopThreadCount() - 1);
     LocalDevices devices =
         new LocalDevices(
             config.settings(),
@@ -100,7 +103,8 @@ record Components(
             threads.limitsBatches() ? executor.limitDriver(driver) : driver,
             executor,
             clock,
-            record -> peers.routeRecord(record, recorder));
+            record -> peers.routeRecord(record, recorder),
+            loop);
     RouterAccess router = new RouterAccess(replayer, placement, peers, config.settings(), slice);
     Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers, router);
     Set<Integer> neighbors = peers.findNeighbors(Encounters.listEncounters(slice));

@@ -17,6 +17,7 @@ import java.util.UUID;
 import org.apache.commons.io.function.IOConsumer;
 import org.vikela.core.identity.Hashes;
 import org.vikela.node.client.DeviceClient;
+import org.vikela.runtime.store.DurableFiles;
 
 /** Writes a device's content to local files. */
 public final class Downloads {
@@ -49,6 +50,7 @@ public final class Downloads {
     } finally {
       Files.deleteIfExists(partial);
     }
+    DurableFiles.syncDirectory(DurableFiles.getParent(file));
   }
 
   /** {@code target} appears only once its content has the sha256 of {@code source}. */
@@ -85,6 +87,7 @@ public final class Downloads {
     } finally {
       Files.deleteIfExists(partialFile);
     }
+    DurableFiles.syncDirectory(directory);
   }
 
   /** Returns whether {@code path} exists and is not a file with the sha256 of {@code source}. */

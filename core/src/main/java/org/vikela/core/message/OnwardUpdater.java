@@ -54,6 +54,9 @@ public final class OnwardUpdater {
   /** A colleague's warning with no receipt is then repeated, as it may be lost with her phone. */
   private static final long TAKEOVER_MICROS = Micros.DAY;
 
+  /** Long enough for the sender of a disputed copy to report its repeat in the same session. */
+  private static final long REPEAT_DELAY_MICROS = Micros.MINUTE;
+
   /**
    * The warnings of one kind that one member sends about one note, each after the last has failed.
    */
@@ -181,9 +184,26 @@ public final class OnwardUpdater {
       finished &= !reachable || runStep(() -> updateNote(versions.getLatestId(), series, note));
     }
     if (reachable && series.needsCopy()) {
-      finished &= runStep(() -> !sendCopy(versions.getLatestId(), series));
+      finished &=
+          !deferToColleague(series) && runStep(() -> !sendCopy(versions.getLatestId(), series));
     }
     return finished;
+  }
+
+  /**
+   * A session can end a dispute for both members at once, and only one is to send the version
+   * again. Returns whether this device waits for the sender of the disputed copy.
+   */
+  private boolean deferToColleague(OnwardVersions.Series series) {
+    OnwardFacts.OnwardNote copy = series.findDisputedCopy();
+    boolean waiting =
+        copy != null
+            && outbox.findEntry(copy.messageId()) == null
+            && facts.getUnchangedMicros(copy.referralId()) < REPEAT_DELAY_MICROS;
+    if (waiting && !timer.isScheduled()) {
+      timer.scheduleAfter(REPEAT_DELAY_MICROS);
+    }
+    return waiting;
   }
 
   private static boolean runStep(BooleanSupplier step) {

@@ -9,6 +9,7 @@ import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Member;
 import org.vikela.core.kernel.Micros;
@@ -16,6 +17,7 @@ import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.NoteStatus;
+import org.vikela.core.message.api.Onward;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.ReferralState;
 import org.vikela.core.message.api.StatusRequest;
@@ -23,6 +25,7 @@ import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestInbox;
 
 /** What follows an onward note, beyond the versions of {@link OnwardModelTest}. */
 class OnwardUpdateTest extends OnwardFixture {
@@ -193,6 +196,48 @@ class OnwardUpdateTest extends OnwardFixture {
     assertThat(TestApp.readTexts(doctor)).containsOnlyOnce(TEXT);
   }
 
+  /** The hospital needs the second copy, since a warning cannot be lowered. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void disputedCorrectionIsSentAgainOnce(boolean readByNurse, boolean hospitalFirst) {
+    deliverOnwardCorrection();
+    if (readByNurse) {
+      new TestInbox(nurse).markEntries(TestInbox.READ, 2);
+    }
+    authority.revokeDevice(worker);
+    authority.pushRoster(nurse, colleague, doctor);
+    network.runSessions(nurse, doctor, colleague);
+    if (!readByNurse) {
+      new TestInbox(nurse).runAction(inbox -> inbox.acceptEntry(2));
+    }
+    if (hospitalFirst) {
+      network.runSessions(nurse, doctor, colleague, doctor);
+    }
+
+    for (int round = 0; round < 3; round++) {
+      network.runSessions(colleague, nurse, doctor, colleague);
+      network.runFor(Micros.HOUR);
+    }
+
+    assertThat(listCorrectionWarnings())
+        .containsExactly(Optional.of(Onward.Kind.DISPUTED), Optional.empty());
+  }
+
+  @Test
+  void colleagueConfirmsADisputedCorrectionWhileItsSenderIsAway() {
+    deliverOnwardCorrection();
+    authority.revokeDevice(worker);
+    authority.pushRoster(colleague, doctor);
+    network.runSessions(colleague, doctor);
+    new TestInbox(colleague).runAction(inbox -> inbox.acceptEntry(2));
+
+    network.runFor(2 * Micros.MINUTE);
+    network.runSessions(colleague, doctor);
+
+    assertThat(listCorrectionWarnings())
+        .containsExactly(Optional.of(Onward.Kind.DISPUTED), Optional.empty());
+  }
+
   @Test
   void copyFromAnOutsiderReplacesNothing() {
     deliverOnward();
@@ -219,6 +264,20 @@ class OnwardUpdateTest extends OnwardFixture {
 
     assertThat(TestApp.readTexts(doctor)).contains("4 years");
     assertThat(findCorrectionId(doctor)).isEmpty();
+  }
+
+  private void deliverOnwardCorrection() {
+    deliverOnward();
+    sendCorrection();
+    network.runSessions(worker, nurse, doctor, nurse, colleague, nurse);
+  }
+
+  /** Returns the warning of each copy of the correction at the hospital. */
+  private List<Optional<Onward.Kind>> listCorrectionWarnings() {
+    return TestApp.readInbox(doctor).stream()
+        .filter(entry -> new String(entry.message().content().body(), UTF_8).equals("4 years"))
+        .map(entry -> findWarning(doctor, entry.messageId()))
+        .toList();
   }
 
   private Optional<Long> findCorrectionId(TestDevice reader) {

@@ -103,15 +103,29 @@ public final class OnwardFacts {
       code = Math.max(code, Onward.Kind.CORRECTED.getCode());
     } else if (status.findRetractionId(NoteResolver.Verdict.DISPUTED) != null
         || status.disputedCorrectionId() != null
-        || (status.ownVerdict() == NoteResolver.Verdict.DISPUTED && !wasRequested(referralId))) {
+        || (status.ownVerdict() == NoteResolver.Verdict.DISPUTED && !wasFoundGenuine(referralId))) {
       code = Math.max(code, Onward.Kind.DISPUTED.getCode());
     }
     return Onward.Kind.findByCode(code);
   }
 
-  /** A member who knows a request only from its grant lacks the fact that the referral was read. */
-  private boolean wasRequested(long referralId) {
-    return listNotes(referralId).stream().anyMatch(note -> !note.round.automatic());
+  /**
+   * Returns whether a member has requested an onward note, or has sent a disputed one again. A
+   * colleague who knows that note only from its grant lacks the reading or decision behind it.
+   */
+  private boolean wasFoundGenuine(long referralId) {
+    List<OnwardNote> notes = listNotes(referralId);
+    return notes.stream()
+        .anyMatch(
+            note ->
+                !note.round.automatic()
+                    || (note.warningCode == Onward.Kind.DISPUTED.getCode()
+                        && notes.stream().anyMatch(other -> isLaterRound(other, note))));
+  }
+
+  private static boolean isLaterRound(OnwardNote later, OnwardNote earlier) {
+    return later.destination == earlier.destination
+        && later.round.number() > earlier.round.number();
   }
 
   /** Returns the note that retracts the referral. */

@@ -143,6 +143,15 @@ public final class OnwardVersions {
               : warning == Onward.Kind.DISPUTED && hasOnlyEarlierVersions());
     }
 
+    /** Returns a disputed copy of the latest version. Members with equal facts return the same. */
+    public @Nullable OnwardNote findDisputedCopy() {
+      return lastRoundNotes.stream()
+          .filter(note -> isLatest(note) && !note.recalled())
+          .filter(note -> note.warningCode() == Onward.Kind.DISPUTED.getCode())
+          .min(Comparator.comparingLong(OnwardNote::messageId))
+          .orElse(null);
+    }
+
     /** Returns the position of the next copy of the latest version. */
     public Onward.Version createVersion(boolean automatic) {
       boolean sameRound = !isRecalled() && (hasValidCopy() || hasOnlyEarlierVersions());

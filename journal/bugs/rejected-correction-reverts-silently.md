@@ -1,8 +1,8 @@
-# A colleague's rejection of a note that was read shows no banner (open)
+# A colleague's rejection of a note that was read showed no banner
 
-Found by a tester. A nurse reads a correction before she knows of its sender's revocation, so it stays valid on her phone. A colleague
-rejects it. After they meet, the earlier version is valid again, with no banner and nothing unread.
-
-**Cause.** `OverturnedDecisions.observeMerge` requires an earlier explicit decision, and a note that is valid by being read has none.
-
-**Proposed fix.** Compare the verdict before and after the merge. There is no test yet.
+- **Found:** by a tester, in a browser.
+- **Showed:** a nurse read a correction before she knew of its sender's revocation, and a colleague rejected it. The earlier version became valid again, with no banner and nothing unread.
+- **Cause:** `OverturnedDecisions` required an earlier explicit decision, and a note that is valid by being read has none.
+- **Fix:** a note or retraction that was read or forwarded as genuine counts as accepted. If the correction is deleted, the banner leads to the version that it replaced.
+- **Cost:** no change of format. Every member that knew of the reading gets the banner.
+- **Test:** `OverturnedDecisionTest`.

@@ -68,16 +68,37 @@ public final class OverturnedDecisions {
             ? retractedId
             : record.messageId();
     Map<Long, Long> previous = listDecisions(sender, noteId);
+    previous.replaceAll((id, version) -> version == 0 && wasHandled(sender, id) ? 1 : version);
     merge.run();
     listDecisions(sender, noteId)
         .forEach(
             (subjectId, version) -> {
               long previousVersion = previous.getOrDefault(subjectId, 0L);
-              if (previousVersion > 0 && previousVersion % 2 != version % 2) {
-                messageIds.add(noteId);
-                transaction.put(TABLE, MessageTables.encodeKey(noteId), new byte[0]);
+              if (previousVersion > 0 && version > 0 && previousVersion % 2 != version % 2) {
+                long listedId = selectListedId(sender, noteId);
+                messageIds.add(listedId);
+                transaction.put(TABLE, MessageTables.encodeKey(listedId), new byte[0]);
               }
             });
+  }
+
+  /** A note that was read or forwarded as genuine counts as accepted. */
+  private boolean wasHandled(int sender, long messageId) {
+    InboxRecord note = records.findRecord(sender, messageId);
+    return note != null && note.facts().isSet(Fact.HANDLED);
+  }
+
+  /** A decision about a deleted correction changes only the version that it replaces. */
+  private long selectListedId(int sender, long noteId) {
+    InboxRecord note = records.findRecord(sender, noteId);
+    return note == null || !note.erased()
+        ? noteId
+        : resolver.resolveNote(note).versions().namedIds().stream()
+            .map(id -> records.findRecord(sender, id))
+            .filter(earlier -> earlier != null && earlier.isNote())
+            .map(InboxRecord::messageId)
+            .findFirst()
+            .orElse(noteId);
   }
 
   /** Returns the version of the last decision about a note and each retraction of it, by id. */

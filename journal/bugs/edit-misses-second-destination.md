@@ -11,5 +11,4 @@ A tester edited a form that a clinic and a hospital both had, and found three fa
 
 **Cost.** No change of format. **Test.** `EditRouterTest`, whose three tests failed before.
 
-**Open, by reading the code.** Repeating the edit from Collect does not resend the expired note; "Send again" does. If the form's last note went to the
-destination that it names and is deleted, an edit counts as a move, and retracts the other destination's copy.
+**Open, by reading the code.** Repeating the edit from Collect does not resend the expired note; "Send again" does.

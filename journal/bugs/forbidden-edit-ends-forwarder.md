@@ -7,10 +7,9 @@
 **Cause.** These statuses were taken as proof of a wrong URL or account.
 
 **Fix.** An edit's 403 or 410 is a refusal if the form list or HEAD succeeds. Any other such status is one if a repeat
-of the last accepted note succeeds twice. With no note to repeat, the forwarder exits at the third attempt, before which
-other senders are served. It exits at once only for 301, 308, 401 and 407.
+of the last accepted note succeeds twice. [With no note to repeat](forbidden-first-note-ends-forwarder.md), it waits for one.
+It exits at once only for 301, 308, 401 and 407.
 
-**Cost.** Two repeated posts for each such refusal, and 3 s before the exit at a wrong URL. If nothing is accepted after
-a start, such a note still ends the command until it is skipped; it is marked `failing`.
+**Cost.** Two repeated posts for each such refusal, and 3 s before the exit at a wrong URL.
 
 **Test.** `ForwarderIsolationTest.noteThatAloneIsForbiddenIsSetAside`, `accountThatLosesItsPermissionSetsNothingAside`

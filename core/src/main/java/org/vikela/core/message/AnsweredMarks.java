@@ -1,14 +1,18 @@
 package org.vikela.core.message;
 
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.MemberReply;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.outbox.OutboxLog;
+import org.vikela.core.message.relay.Relay;
+import org.vikela.core.message.relay.SharedReplies;
 
 /**
  * States which of this device's replies answer a note's sender, and which of those are recalled.
@@ -19,10 +23,28 @@ record AnsweredMarks(
     Membership membership,
     InboxLog inbox,
     OutboxLog outbox,
+    SharedReplies replies,
     Function<InboxEntry, @Nullable Member> replyFacilityFinder) {
+  /** Returns an instance that follows the replies that this device copies. */
+  static AnsweredMarks start(
+      Membership membership,
+      Relay relay,
+      Function<InboxEntry, @Nullable Member> replyFacilityFinder) {
+    SharedReplies replies = relay.shared().replies();
+    AnsweredMarks marks =
+        new AnsweredMarks(
+            membership,
+            relay.inbox().getLog(),
+            relay.outbox().getLog(),
+            replies,
+            replyFacilityFinder);
+    replies.setImportListener(marks::recordColleaguesReplies);
+    return marks;
+  }
+
   /** Call this after {@code reply}, which is no retraction, was saved. */
   void onReplySaved(OutboxEntry reply, long answeredId) {
-    if (isAnswer(inbox.findEntryOrTombstone(answeredId), reply.destination())) {
+    if (isOwnAnswer(answeredId, reply.destination())) {
       inbox.getEditor().recordReply(answeredId, reply.messageId());
     }
   }
@@ -31,10 +53,29 @@ record AnsweredMarks(
   void onNoteRecalled(long messageId) {
     Long answeredId = outbox.findInReplyTo(messageId);
     OutboxEntry reply = outbox.findEntry(messageId);
-    if (answeredId != null
-        && reply != null
-        && isAnswer(inbox.findEntryOrTombstone(answeredId), reply.destination())) {
+    if (answeredId != null && reply != null && isOwnAnswer(answeredId, reply.destination())) {
       inbox.getEditor().recordRecall(answeredId, messageId);
+      recordColleaguesReplies(answeredId);
+    }
+  }
+
+  /**
+   * Release 0.5.0 states no fact about a reply. That matters once a recall has cleared the mark of
+   * the note with {@code noteId}, so the facts are then derived from the replies' copies.
+   */
+  private void recordColleaguesReplies(long noteId) {
+    if (!inbox.getEditor().hasRecalledReply(noteId)) {
+      return;
+    }
+    InboxEntry note = inbox.findEntryOrTombstone(noteId);
+    for (long replyId : replies.listReplyIds(noteId)) {
+      MemberReply reply = replies.findReply(replyId);
+      if (reply != null
+          && !reply.content().retraction()
+          && Objects.equals(reply.content().inReplyTo(), noteId)
+          && isAnswer(note, reply.sender(), reply.destination())) {
+        inbox.getEditor().recordCopiedReply(noteId, replyId, reply.retractionId() != null);
+      }
     }
   }
 
@@ -46,13 +87,17 @@ record AnsweredMarks(
     OutboxEntry sent = outbox.findEntry(noteId);
     return sent != null
         ? sent.destination().index() == destination.index()
-        : isAnswer(inbox.findEntryOrTombstone(noteId), destination);
+        : isOwnAnswer(noteId, destination);
+  }
+
+  private boolean isOwnAnswer(long noteId, Member replyDestination) {
+    return isAnswer(inbox.findEntryOrTombstone(noteId), membership.getSelf(), replyDestination);
   }
 
   /** Returns false for a follow-up by the sender of {@code note}, and a reply to a third party. */
-  private boolean isAnswer(@Nullable InboxEntry note, Member replyDestination) {
+  private boolean isAnswer(@Nullable InboxEntry note, Member replySender, Member replyDestination) {
     return note != null
-        && note.sender().index() != membership.getSelf().index()
+        && note.sender().index() != replySender.index()
         && (membership.isRecipient(note.sender().index(), replyDestination.index())
             || Stream.of(
                     membership.findDestination(note.sender().enrolment().deviceId()),

@@ -141,7 +141,7 @@ public final class Messages {
         note ->
             conversations.addNote(
                 new NoteRef(true, note.index()), note.messageId(), note.content()));
-    answeredMarks = new AnsweredMarks(membership, inboxLog, outboxLog, this::findReplyFacility);
+    answeredMarks = AnsweredMarks.start(membership, relay, this::findReplyFacility);
     cancelledIds.forEach(this::onNoteRecalled);
     sentNoteEraser =
         new SentNoteEraser(
@@ -341,9 +341,14 @@ public final class Messages {
    * submission also equals a request that has only some of its files.
    */
   public ContentMatch compareContent(long messageId, NoteContent content) {
-    return outboxLog.hasErasedParts(messageId, content)
+    return outboxLog.getErasedParts(messageId).coversContent(content)
         ? ContentMatch.EQUAL
         : outboxLog.compareContent(messageId, content);
+  }
+
+  /** Returns whether an erased ODK submission had other bytes for a file of {@code content}. */
+  public boolean changesErasedFile(long messageId, NoteContent content) {
+    return outboxLog.getErasedParts(messageId).hasChangedFile(content);
   }
 
   public @Nullable OutboxEntry findOutboxEntry(long messageId) {

@@ -204,6 +204,11 @@ public final class ReceivedNotes {
     return getEntry(index);
   }
 
+  /** Returns the {@code instanceID} of the deleted submission at {@code index}, or "". */
+  public String getErasedInstanceId(long index) {
+    return log.getView().getErasedInstanceId(index);
+  }
+
   /** As {@link #acceptEntry}, but rejects a quarantined entry. */
   public InboxEntry retryEntry(long index) {
     return log.getEditor().retryEntry(index);

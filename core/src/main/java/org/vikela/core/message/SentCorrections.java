@@ -33,18 +33,19 @@ import org.vikela.core.wire.FieldWriter;
 
 /**
  * Links sent notes with their corrections. The links outlive the notes' content, and a note that
- * has none costs no row.
+ * has none costs no row, unless it is a form.
  */
 public final class SentCorrections {
   /**
-   * Message id: the notes that it corrects, and the notes that correct it, oldest first, and the
-   * note that it resends.
+   * Message id: the notes that it corrects, and the notes that correct it, oldest first, the note
+   * that it resends, and the digest of a form's own destination field.
    */
   public static final Table TABLE = new Table(1050, "sent_correction");
 
   private static final int CORRECTED_TAG = 1;
   private static final int CORRECTION_TAG = 2;
   private static final int RESENT_TAG = 3;
+  private static final int DESTINATION_DIGEST_TAG = 4;
 
   private final Transaction transaction;
   private final Membership membership;
@@ -118,6 +119,19 @@ public final class SentCorrections {
   /** Returns the current version of a note at each destination that has one, newest first. */
   public List<OutboxEntry> listCurrentVersions(long messageId) {
     return selectCurrentVersions(listVersions(messageId));
+  }
+
+  /** Keeps the digest of the destination that a form names, for an edit after its deletion. */
+  public void recordDestinationDigest(long messageId, long digest) {
+    if (!Objects.equals(findDestinationDigest(messageId), digest)) {
+      appendIds(messageId, DESTINATION_DIGEST_TAG, List.of(digest));
+    }
+  }
+
+  /** Returns the last value of {@link #recordDestinationDigest}. */
+  public @Nullable Long findDestinationDigest(long messageId) {
+    List<Long> digests = readIds(messageId, DESTINATION_DIGEST_TAG);
+    return digests.isEmpty() ? null : digests.get(digests.size() - 1);
   }
 
   /**
@@ -341,7 +355,8 @@ public final class SentCorrections {
 
   private void appendIds(long messageId, int tag, List<Long> ids) {
     FieldWriter row = new FieldWriter();
-    for (int storedTag : List.of(CORRECTED_TAG, CORRECTION_TAG, RESENT_TAG)) {
+    for (int storedTag :
+        List.of(CORRECTED_TAG, CORRECTION_TAG, RESENT_TAG, DESTINATION_DIGEST_TAG)) {
       readIds(messageId, storedTag).forEach(id -> row.writeLong(storedTag, id));
       if (storedTag == tag) {
         ids.forEach(id -> row.writeLong(tag, id));

@@ -12,7 +12,6 @@ import org.vikela.core.message.api.InboxMarks;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.inbox.Release050Records;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
@@ -60,28 +59,26 @@ class FacilityAnsweredMarkTest extends FacilityFixture {
     assertAnswered(false);
   }
 
-  @Test
-  @ExpectedToFail(message = "answered after a retraction")
-  void colleaguesReplyFromBeforeTheUpgradeKeepsTheMark() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void colleaguesReplyFromBeforeTheUpgradeKeepsTheMarkUntilItIsRetracted(boolean copied) {
     long noteId = sendNote("referral");
     network.runSessions(worker, dayNurse, nightNurse);
     long wrongId = sendReply(dayNurse, worker.getDeviceId(), noteId);
-    sendReply(nightNurse, worker.getDeviceId(), noteId);
-    for (TestDevice member : List.of(dayNurse, nightNurse)) {
-      member.call(
-          services -> {
-            Release050Records.dropLaterFacts(
-                Internals.getKernel(services).getTransaction(),
-                services.messages().getInboxLog(),
-                services.membership());
-            return services;
-          });
-      member.boot();
+    long validId = sendUncopiedReply(nightNurse, worker.getDeviceId(), noteId);
+    if (copied) {
+      copyItems();
     }
+    dropLaterFacts(dayNurse, nightNurse);
 
     TestApp.retractNote(dayNurse, wrongId, "");
+    assertThat(getMarks(dayNurse).answered()).as("answered after a retraction").isEqualTo(copied);
+    assertAnswered(true);
 
-    assertThat(getMarks(dayNurse).answered()).as("answered after a retraction").isTrue();
+    TestApp.retractNote(nightNurse, validId, "");
+    // Release 0.5.0 states no fact about a retracted reply.
+    dropLaterFacts(nightNurse);
+    assertAnswered(false);
   }
 
   @Test
@@ -150,6 +147,20 @@ class FacilityAnsweredMarkTest extends FacilityFixture {
     sendReply(worker, CLINIC, replyId);
 
     assertThat(getMarks(worker).answered()).isTrue();
+  }
+
+  private static void dropLaterFacts(TestDevice... members) {
+    for (TestDevice member : members) {
+      member.call(
+          services -> {
+            Release050Records.dropLaterFacts(
+                Internals.getKernel(services).getTransaction(),
+                services.messages().getInboxLog(),
+                services.membership());
+            return services;
+          });
+      member.boot();
+    }
   }
 
   private long sendMembersNote() {

@@ -46,7 +46,7 @@ class DeletedSubmissionTest {
 
   @Test
   void repeatOfASplitSubmissionSucceedsAfterItsNoteIsDeleted() throws Exception {
-    program.startNode("clinic", amina);
+    TestNode clinic = program.startNode("clinic", amina);
     String first =
         FORM_PART + createPhotos(0, 1, 1) + createPart("*isIncomplete*", "text/plain", "yes") + END;
     String second = FORM_PART + createPhotos(1, 2, 1) + END;
@@ -59,15 +59,22 @@ class DeletedSubmissionTest {
     amina.waitForValue(path, "/attachments/1/state", "delivered");
     amina.client().deleteResource(path);
     amina.stopNode();
-    startNode();
+    amina = program.startNode("amina", clinic);
 
     assertStatus(submitBody(first), 201);
     assertStatus(submitBody(FORM_PART + createPhotos(0, 2, 1) + END), 201);
-    assertRefused(FORM_PART + createPhotos(0, 3, 1) + END, 409, messageId);
     assertStatus(submitBody(second), 201);
     assertRefused(second.replace("Zoë", "Anna"), 409, messageId);
     assertRefused(FORM_PART + createPhotos(1, 2, 2) + END, 409, messageId);
     assertThat(amina.getOutboxCount()).isZero();
+
+    String third = FORM_PART + createPhotos(2, 3, 1) + END;
+    assertRefused(third.replace("Zoë", "Anna"), 409, messageId);
+    assertStatus(submitBody(third), 201);
+    assertStatus(submitBody(third), 201);
+    assertThat(amina.getOutboxCount()).isOne();
+    clinic.waitForValue("/v1/inbox/2", "/attachments/0/name", "2.jpg");
+    clinic.waitForValue("/v1/inbox/2", "/repeat_of", messageId);
   }
 
   /** Delivers {@code body} to a facility's only member, and returns that member after a wipe. */

@@ -1,5 +1,7 @@
 package org.vikela.runtime.odk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.Services;
@@ -7,6 +9,7 @@ import org.vikela.core.app.OdkHeader;
 import org.vikela.core.identity.Member;
 import org.vikela.core.message.Messages;
 import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.NoteEvent;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
@@ -15,8 +18,27 @@ import org.w3c.dom.Element;
 /**
  * Chooses the destination of {@code edit}, whose original this device has sent as {@code original}.
  * An edit goes to the destination that has its form, unless it changes the form's own field.
+ *
+ * @param originalDigest the original's {@link #computeDestinationDigest}, or null if an earlier
+ *     release saved it
  */
-record EditRouter(Services services, Element edit, OutboxEntry original) {
+record EditRouter(
+    Services services, Element edit, OutboxEntry original, @Nullable Long originalDigest) {
+  /** {@code firstId} is the first note that was saved for the original of {@code edit}. */
+  static @Nullable EditRouter create(Services services, Element edit, long firstId) {
+    Messages messages = services.messages();
+    OutboxEntry original = Submission.findLatestResend(messages, firstId);
+    return original == null
+        ? null
+        : new EditRouter(
+            services, edit, original, messages.getCorrections().findDestinationDigest(firstId));
+  }
+
+  static long computeDestinationDigest(Element form) {
+    return NoteEvent.computeBodyDigest(
+        String.join("\n", Submission.listDestinations(form)).getBytes(UTF_8));
+  }
+
   /** {@code requested} is the destination that a new form with the edit's answers would get. */
   String chooseDestination(String requested) {
     List<OutboxEntry> current = listCurrentVersions();
@@ -100,10 +122,14 @@ record EditRouter(Services services, Element edit, OutboxEntry original) {
     if (content != null && OdkHeader.parseSubmission(content.body()) != null) {
       return !Submission.listDestinations(edit)
           .equals(Submission.listDestinations(Submission.parseDocument(content.body())));
-    } else if (Xml.listDescendants(edit, Submission.DESTINATION_FIELD).isEmpty()) {
+    } else if (originalDigest != null) {
+      return originalDigest != computeDestinationDigest(edit);
+    } else if (Xml.listDescendants(edit, Submission.DESTINATION_FIELD).isEmpty()
+        || listCurrentVersions().stream()
+            .anyMatch(version -> Submission.isAddressedTo(services, version, requested))) {
       return false;
     }
-    // The original's field is erased. It is taken as unchanged if the form was resent from there.
+    // The original's field is unknown. It is taken as unchanged if the form was resent from there.
     List<OutboxEntry> versions =
         services.messages().getCorrections().listVersions(original.messageId());
     return versions.stream()

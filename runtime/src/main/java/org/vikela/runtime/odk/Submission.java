@@ -117,9 +117,9 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
         attemptCount == 0 ? null : messages.findFirstAnswer(createKey(attemptCount - 1));
     OutboxEntry latest = answer == null ? null : findLatestResend(messages, answer.messageId());
     if (answer == null || latest == null) {
-      return router == null
-          ? messages.send(request)
-          : router.sendEdit(request, requestedDestination);
+      return recordDestination(
+          messages,
+          router == null ? messages.send(request) : router.sendEdit(request, requestedDestination));
     } else if (messages.getCorrections().findReplacementId(latest.messageId()) != null) {
       // Collect's retry must not send the old answers after their correction.
       requireSameDocument(messages, answer, latest, request);
@@ -138,7 +138,9 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
           && !isAddressedTo(services, latest, destination)) {
         throw createConflict(latest);
       }
-      if (!lossSuspected || !hasErasedDocument(messages, latest, request)) {
+      if (!hasErasedDocument(messages, latest, request)
+          || (!lossSuspected
+              && messages.changesErasedFile(latest.messageId(), request.getContent()))) {
         requireSameDocument(messages, answer, latest, request);
       }
       if (lossSuspected) {
@@ -154,10 +156,21 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
     OutboxEntry last = findLastSentTo(services, firstId, destination);
     return last != null && last.isRecalled()
         ? last
-        : messages.send(
-            request
-                .withAttachments(listResentFiles(messages, latest))
-                .withReferences(null, latest.messageId()));
+        : recordDestination(
+            messages,
+            messages.send(
+                request
+                    .withAttachments(listResentFiles(messages, latest))
+                    .withReferences(null, latest.messageId())));
+  }
+
+  /** Keeps the destination that this form names with its first note, and returns {@code saved}. */
+  private OutboxEntry recordDestination(Messages messages, OutboxEntry saved) {
+    long firstId = Objects.requireNonNull(messages.findFirstAnswer(createKey(0))).messageId();
+    messages
+        .getCorrections()
+        .recordDestinationDigest(firstId, EditRouter.computeDestinationDigest(parseRoot()));
+    return saved;
   }
 
   /** Returns the {@code deprecatedID} of an edit if this device has sent neither version. */
@@ -172,15 +185,14 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
     Element root = parseRoot();
     return findDeprecatedId(root)
         .filter(id -> !id.equals(instanceId))
-        .map(id -> findFormNote(services.messages(), id))
-        .map(original -> new EditRouter(services, root, original))
+        .map(id -> services.messages().findFirstAnswer(createFormKey(id)))
+        .map(first -> EditRouter.create(services, root, first.messageId()))
         .orElse(null);
   }
 
   /** Returns the last note that this device has sent for the form with {@code id}. */
   private static @Nullable OutboxEntry findFormNote(Messages messages, String id) {
-    OutboxEntry answer =
-        messages.findFirstAnswer(createPartKey(id, SubmissionParts.FORM_PART_NAME));
+    OutboxEntry answer = messages.findFirstAnswer(createFormKey(id));
     return answer == null ? null : findLatestResend(messages, answer.messageId());
   }
 
@@ -210,7 +222,7 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
     return markSuccessor(files, 0);
   }
 
-  private static @Nullable OutboxEntry findLatestResend(Messages messages, long messageId) {
+  static @Nullable OutboxEntry findLatestResend(Messages messages, long messageId) {
     OutboxEntry note = messages.findOutboxEntry(messageId);
     return note == null || note.resentAs() == null
         ? note
@@ -418,8 +430,12 @@ record Submission(String instanceId, Priority priority, SubmissionParts parts) {
 
   /** Stored notes of release 0.3.0 have the same keys. */
   private String createKey(int attemptIndex) {
-    String key = createPartKey(instanceId, SubmissionParts.FORM_PART_NAME);
+    String key = createFormKey(instanceId);
     return attemptIndex == 0 ? key : key + ":" + attemptIndex;
+  }
+
+  private static String createFormKey(String instanceId) {
+    return createPartKey(instanceId, SubmissionParts.FORM_PART_NAME);
   }
 
   private static String createPartKey(String instanceId, String partName) {

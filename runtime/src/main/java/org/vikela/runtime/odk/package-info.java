@@ -29,6 +29,7 @@
  *   <li>A repeated {@code meta/instanceID} gets 201, and its new files join the same note. The same
  *       id with other content gets 409, and a submission with no id gets 400, as does a control
  *       character that XML forbids.
+ *   <li>A new file of a deleted note travels in a repeat of its form.
  *   <li>An edit names its original in {@code meta/deprecatedID}. It goes to the destination of its
  *       form's last valid note. One that changes {@code vikela_destination} goes there, and
  *       retracts the other versions. An encrypted form cannot have that field.

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
@@ -24,6 +26,7 @@ class EditRouterTest {
   private final TestDevice worker = network.getDevice(0);
   private final TestDevice clinic = network.getDevice(1);
   private final TestDevice hospital = network.getDevice(2);
+  private TestDevice namedDestination = clinic;
 
   @BeforeEach
   void deliverForm() {
@@ -31,18 +34,37 @@ class EditRouterTest {
     network.runSessions(clinic, worker, hospital);
   }
 
-  @Test
-  void editOfADeletedFormReachesBothDestinations() {
-    for (OutboxEntry note : listOutbox()) {
-      worker.call(
-          services -> {
-            services.messages().deleteSentNote(note.messageId());
-            return note;
-          });
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editOfADeletedFormReachesBothDestinations(boolean lastNoteAtClinic) {
+    if (lastNoteAtClinic) {
+      resendVersion(0, listOutbox().get(1), clinic);
+      network.runSessions(clinic, worker, hospital);
     }
-    submitVersion(1);
+    for (int number = 1; number <= 3; number++) {
+      deleteSentNotes();
+      worker.boot();
+      submitVersion(number);
 
-    assertValidEverywhere(1);
+      assertValidEverywhere(number);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editThatNamesTheOtherRecipientOfADeletedFormMovesIt(boolean edited) {
+    int number = edited ? 2 : 1;
+    if (edited) {
+      submitVersion(1);
+      assertValidEverywhere(1);
+    }
+    deleteSentNotes();
+    namedDestination = hospital;
+    submitVersion(number);
+    network.runSessions(clinic, worker, hospital);
+
+    assertThat(listValidForms(clinic)).isEmpty();
+    assertThat(listValidForms(hospital)).containsExactly(formatVersion(number));
   }
 
   @Test
@@ -74,14 +96,29 @@ class EditRouterTest {
   private void assertValidEverywhere(int number) {
     network.runSessions(clinic, worker, hospital);
     for (TestDevice device : List.of(clinic, hospital)) {
-      assertThat(
-              TestApp.readInbox(device).stream()
-                  .filter(entry -> entry.kind() == InboxEntry.Kind.MESSAGE)
-                  .map(entry -> Objects.requireNonNull(entry.message()))
-                  .filter(note -> note.correctionId() == null && note.retractionId() == null)
-                  .map(note -> new String(note.content().body(), UTF_8)))
+      assertThat(listValidForms(device))
           .as("valid versions at " + device.getDeviceId())
           .containsExactly(formatVersion(number));
+    }
+  }
+
+  private static List<String> listValidForms(TestDevice device) {
+    return TestApp.readInbox(device).stream()
+        .filter(entry -> entry.kind() == InboxEntry.Kind.MESSAGE)
+        .map(entry -> Objects.requireNonNull(entry.message()))
+        .filter(note -> note.correctionId() == null && note.retractionId() == null)
+        .filter(note -> !note.content().retraction())
+        .map(note -> new String(note.content().body(), UTF_8))
+        .toList();
+  }
+
+  private void deleteSentNotes() {
+    for (OutboxEntry note : listOutbox()) {
+      worker.call(
+          services -> {
+            services.messages().deleteSentNote(note.messageId());
+            return note;
+          });
     }
   }
 
@@ -94,7 +131,7 @@ class EditRouterTest {
         Submission.parseParts(
             SubmissionParts.fromParts(formatVersion(number).getBytes(UTF_8), List.of(), false),
             (formId, formVersion) -> false);
-    return worker.call(services -> submission.sendTo(services, clinic.getDeviceId()));
+    return worker.call(services -> submission.sendTo(services, namedDestination.getDeviceId()));
   }
 
   private void resendVersion(int number, OutboxEntry note, TestDevice destination) {
@@ -113,7 +150,7 @@ class EditRouterTest {
   private String formatVersion(int number) {
     return "<data id='f'><vikela_destination>%s</vikela_destination><meta><instanceID>%d</instanceID>%s</meta></data>"
         .formatted(
-            clinic.getDeviceId(),
+            namedDestination.getDeviceId(),
             number,
             number == 0 ? "" : "<deprecatedID>%d</deprecatedID>".formatted(number - 1));
   }

@@ -87,6 +87,23 @@ public final class InboxEditor {
     }
   }
 
+  /** Returns whether a reply to the note with {@code answeredId} is stated as recalled. */
+  public boolean hasRecalledReply(long answeredId) {
+    StoredRecord stored = records.findNote(answeredId);
+    Facts facts = stored == null ? Facts.NONE : stored.record.facts();
+    return facts.listSubjects(Fact.ANSWERED_BY).stream()
+        .anyMatch(replyId -> facts.getVersion(Fact.ANSWERED_BY, replyId) == RECALLED_VERSION);
+  }
+
+  /** States what the copy of a colleague's reply shows, and changes no mark. */
+  public void recordCopiedReply(long answeredId, long replyId, boolean retracted) {
+    StoredRecord stored = records.findNote(answeredId);
+    if (stored != null) {
+      long version = retracted ? RECALLED_VERSION : 1;
+      mergeFacts(stored, Facts.NONE.withVersion(Fact.ANSWERED_BY, replyId, version));
+    }
+  }
+
   /** See {@code ReceivedNotes.acceptEntry}. */
   public InboxEntry acceptEntry(long index) {
     StoredRecord stored = records.requireAt(index);
@@ -304,6 +321,9 @@ public final class InboxEditor {
   void eraseRecord(StoredRecord stored, boolean deletedLocally) {
     if (stored.record.isNote()) {
       notifyDeletionListeners(stored);
+      NoteMetadata note = stored.record.requireNote();
+      FormIds formIds = note.formIds().withErasedContent(payloads.findContent(stored.record));
+      stored.record = stored.record.withNote(note.withFormIds(formIds));
       payloads.keepOnlyReceipt(stored.record.encodePayloadKey());
     }
     stored.record = log.getAwaitedAttachments().clearOutdatedMark(stored.record.toTombstone());

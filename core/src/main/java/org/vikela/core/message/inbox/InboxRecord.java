@@ -45,6 +45,7 @@ public record InboxRecord(
   private static final int REQUEST_DIGEST_TAG = 24;
   private static final int INSTANCE_DIGEST_TAG = 44;
   private static final int DEPRECATED_DIGEST_TAG = 45;
+  private static final int ERASED_INSTANCE_ID_TAG = 46;
 
   public InboxRecord {
     facts = erased ? facts.withoutDetails() : facts;
@@ -82,7 +83,9 @@ public record InboxRecord(
                 fields.listLongs(CORRECTED_ID_TAG),
                 fields.findLong(REQUEST_DIGEST_TAG),
                 new FormIds(
-                    fields.findLong(INSTANCE_DIGEST_TAG), fields.findLong(DEPRECATED_DIGEST_TAG)))
+                    fields.findLong(INSTANCE_DIGEST_TAG),
+                    fields.findLong(DEPRECATED_DIGEST_TAG),
+                    fields.getString(ERASED_INSTANCE_ID_TAG, "")))
             : null,
         fields.getBoolean(ELSEWHERE_TAG),
         fields.getBoolean(ERASED_TAG),
@@ -110,6 +113,9 @@ public record InboxRecord(
           .writeOptionalLong(INSTANCE_DIGEST_TAG, note.formIds().instanceDigest())
           .writeOptionalLong(DEPRECATED_DIGEST_TAG, note.formIds().deprecatedDigest());
       note.correctedIds().forEach(id -> fields.writeLong(CORRECTED_ID_TAG, id));
+      if (!note.formIds().erasedInstanceId().isEmpty()) {
+        fields.writeString(ERASED_INSTANCE_ID_TAG, note.formIds().erasedInstanceId());
+      }
     }
     return fields.writeBoolean(ELSEWHERE_TAG, isElsewhere).writeBoolean(ERASED_TAG, erased);
   }
@@ -143,6 +149,11 @@ public record InboxRecord(
   /** Returns the note that this one retracts, if it is a retraction or its tombstone. */
   public @Nullable Long findRetractedId() {
     return note == null ? null : note.retractedId();
+  }
+
+  /** Returns the {@code instanceID} that the tombstone of a submission has kept, or "". */
+  public String getErasedInstanceId() {
+    return note == null ? "" : note.formIds().erasedInstanceId();
   }
 
   /** Returns the message ids by which this note names earlier versions, its direct one first. */

@@ -71,6 +71,11 @@ public final class InboxView {
     return createEntry(records.requireAt(index), index);
   }
 
+  /** See {@link InboxRecord#getErasedInstanceId}. */
+  public String getErasedInstanceId(long index) {
+    return records.requireAt(index).record.getErasedInstanceId();
+  }
+
   InboxEntry createLatestEntry(StoredRecord stored) {
     return createEntry(stored, stored.getLatest().index());
   }

@@ -286,10 +286,10 @@ public final class OutboxLog {
     return note == null ? ContentMatch.UNKNOWN : note.compareContent(content);
   }
 
-  /** Returns whether an erased submission had every part of {@code content}. */
-  public boolean hasErasedParts(long messageId, NoteContent content) {
+  /** Returns no digest unless the note is an erased submission. */
+  public PartDigests getErasedParts(long messageId) {
     SentNote note = findById(messageId);
-    return note != null && note.submission().partDigests().coversContent(content);
+    return note == null ? PartDigests.NONE : note.submission().partDigests();
   }
 
   @Nullable SentNote findByIndex(long index) {

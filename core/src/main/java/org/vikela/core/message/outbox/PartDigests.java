@@ -11,11 +11,14 @@ import org.vikela.core.wire.FieldReader;
 import org.vikela.core.wire.FieldWriter;
 
 /**
- * The 32-bit digests of an erased ODK submission's body and of each of its files. A repeat may
- * divide the files among its requests in any way.
+ * The 32-bit digests of an erased ODK submission's body and of each of its files and their names. A
+ * repeat may divide the files among its requests in any way.
  */
-record PartDigests(List<Integer> values) {
+public record PartDigests(List<Integer> values) {
   static final PartDigests NONE = new PartDigests(List.of());
+
+  /** Replaces the hash in the digest of a name, which earlier releases did not store. */
+  private static final String ANY_CONTENT = "*";
 
   /** Returns {@link #NONE} unless {@code content} is a submission. */
   static PartDigests compute(NoteContent content, List<AttachmentDescriptor> files) {
@@ -25,12 +28,10 @@ record PartDigests(List<Integer> values) {
     long bodyDigest = NoteEvent.computeBodyDigest(content.body());
     List<Integer> values = new ArrayList<>(List.of((int) bodyDigest));
     for (AttachmentDescriptor file : files) {
-      ByteWriter identity =
-          new ByteWriter()
-              .writeLong(bodyDigest)
-              .writeString(file.name())
-              .writeString(file.sha256());
-      values.add((int) NoteEvent.computeBodyDigest(identity.toByteArray()));
+      values.add(computeFileDigest(bodyDigest, file.name(), file.sha256()));
+      if (!file.isOmitted()) {
+        values.add(computeFileDigest(bodyDigest, file.name(), ANY_CONTENT));
+      }
     }
     return new PartDigests(values);
   }
@@ -55,8 +56,29 @@ record PartDigests(List<Integer> values) {
   }
 
   /** Returns whether the submission had the body and every attachment of {@code content}. */
-  boolean coversContent(NoteContent content) {
-    List<Integer> required = compute(content, content.attachments()).values;
-    return !required.isEmpty() && values.containsAll(required);
+  public boolean coversContent(NoteContent content) {
+    long bodyDigest = NoteEvent.computeBodyDigest(content.body());
+    return NoteContent.isSubmissionType(content.contentType())
+        && values.contains((int) bodyDigest)
+        && content.attachments().stream()
+            .allMatch(file -> hasFile(bodyDigest, file.name(), file.sha256()));
+  }
+
+  /** Returns whether the submission had other bytes for an attachment of {@code content}. */
+  public boolean hasChangedFile(NoteContent content) {
+    long bodyDigest = NoteEvent.computeBodyDigest(content.body());
+    return content.attachments().stream()
+        .filter(file -> hasFile(bodyDigest, file.name(), ANY_CONTENT))
+        .anyMatch(file -> !hasFile(bodyDigest, file.name(), file.sha256()));
+  }
+
+  private boolean hasFile(long bodyDigest, String name, String sha256) {
+    return values.contains(computeFileDigest(bodyDigest, name, sha256));
+  }
+
+  private static int computeFileDigest(long bodyDigest, String name, String sha256) {
+    ByteWriter identity =
+        new ByteWriter().writeLong(bodyDigest).writeString(name).writeString(sha256);
+    return (int) NoteEvent.computeBodyDigest(identity.toByteArray());
   }
 }

@@ -3,6 +3,7 @@ package org.vikela.core.message.relay;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
@@ -44,6 +45,7 @@ public final class SharedReplies implements SharedItems {
   private final ChangeLog changeLog;
   private final ReplyRows rows;
   private BiConsumer<Long, Long> orphanListener = (noteId, replyId) -> {};
+  private LongConsumer importListener = noteId -> {};
 
   SharedReplies(
       Kernel kernel,
@@ -74,6 +76,11 @@ public final class SharedReplies implements SharedItems {
    */
   public void setOrphanListener(BiConsumer<Long, Long> listener) {
     orphanListener = listener;
+  }
+
+  /** {@code listener} gets the id of the facility note to which each copied reply belongs. */
+  public void setImportListener(LongConsumer listener) {
+    importListener = listener;
   }
 
   /** Shares a sent note if it answers a facility's note, or a shared reply. A repeat is ignored. */
@@ -232,6 +239,7 @@ public final class SharedReplies implements SharedItems {
           Priority.ROUTINE.getDefaultTtlMicros());
       saveReply(reply.withStoredMicros(clock.getAgeMicros()));
       shareFragments(reply, facility, content);
+      importListener.accept(reply.noteId());
     }
     return signer != null;
   }

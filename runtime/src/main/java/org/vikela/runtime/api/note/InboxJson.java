@@ -27,6 +27,11 @@ final class InboxJson {
     if (entry.mayHaveBeenMessage()) {
       return json;
     }
+    String instanceId =
+        entry.deleted() ? messages.getInbox().getErasedInstanceId(entry.index()) : "";
+    if (!instanceId.isEmpty()) {
+      json.put("instance_id", instanceId);
+    }
     StatusJson.putReceivedStatus(json, entry, messages);
     Member replyAddress = messages.findReplyFacility(entry);
     if (replyAddress != null) {

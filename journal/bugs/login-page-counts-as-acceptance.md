@@ -10,8 +10,7 @@
 refresh, or if the ledger shows an earlier acceptance without a page. The media type decides nothing, as many frameworks
 label any text as HTML.
 
-**Cost.** A webhook that answers with such pages must use 201 or 202. A static page is still accepted until the first
-other answer.
+**Cost.** A webhook that answers with such pages must use 201 or 202.
 
 **Test.** `ForwarderIsolationTest.pageOfAPortalIsNoAcceptance`
 

@@ -85,6 +85,8 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       if (!OUTDATED_REASONS.contains(entry.at("/set_aside/reason").asText())) {
         marks.putObject("set_aside").put("reason", reason);
       }
+    } else if (onlySubmissions && isOutdatedReasonObsolete(entry)) {
+      marks.put("set_aside", false);
     } else if (valid) {
       posts.addAll(accepted ? Post.listAttachmentPosts(entry) : List.of(note));
     } else if (kind.equals("gap") && !onlySubmissions && !(accepted && Post.isDamaged(entry))) {
@@ -254,6 +256,12 @@ record DuePosts(List<Post> posts, ObjectNode marks, boolean awaitsFiles) {
       return "";
     }
     return isOriginCorrected(entry) ? CORRECTED_ORIGIN_REASON : ERASED_CORRECTION_REASON;
+  }
+
+  /** A person has nothing to decide once the inbox itself shows the form as outdated. */
+  private static boolean isOutdatedReasonObsolete(JsonNode entry) {
+    return (entry.has("corrected_by") || entry.has("retracted_by"))
+        && OUTDATED_REASONS.contains(entry.at("/set_aside/reason").asText());
   }
 
   /** A note that is copied again after a wipe has another index too, but no earlier entry. */

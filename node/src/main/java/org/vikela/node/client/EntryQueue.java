@@ -140,6 +140,12 @@ final class EntryQueue {
     }
   }
 
+  /** Returns whether an entry besides {@code entry} has not failed, and can be attempted. */
+  boolean hasOtherReadyTask(JsonNode entry) {
+    Position position = Position.of(entry);
+    return ready.stream().anyMatch(task -> !task.isBlocked() && !task.position.equals(position));
+  }
+
   /** Removes and returns the task that is to be attempted now, if any. */
   @Nullable Task pollTask() {
     while (!ready.isEmpty() && ready.first().isBlocked()) {

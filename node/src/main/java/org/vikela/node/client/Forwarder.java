@@ -41,6 +41,7 @@ public final class Forwarder implements Closeable {
   private Set<String> withdrawnForms;
   private String cursor;
   private long lastIndex;
+  private boolean following;
   private long pollNanos = System.nanoTime();
   private long resumeNanos = System.nanoTime() + RESUME_INTERVAL_NANOS;
 
@@ -70,7 +71,9 @@ public final class Forwarder implements Closeable {
         owner = CursorMigration.fillLedger(earlier, device, retrier, system, ledger);
       }
       inbox = new DeviceInbox(device, owner, retrier);
-      sender = new PostSender(inbox, system, ledger);
+      sender =
+          new PostSender(
+              inbox, system, ledger, entry -> following || queue.hasOtherReadyTask(entry));
       updater = new LedgerUpdater(inbox, ledger, system.takesOnlySubmissions());
       Progress progress = ledger.getProgress();
       withdrawnForms = progress.withdrawnForms();
@@ -100,6 +103,7 @@ public final class Forwarder implements Closeable {
   /** Forwards entries as they arrive, through restarts of the device, until a permanent failure. */
   public void followInbox(InboxReader.PollListener pollListener)
       throws IOException, InterruptedException {
+    following = true;
     while (true) {
       attemptAll();
       inbox

@@ -1,6 +1,7 @@
 package org.vikela.node.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.hc.core5.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import org.vikela.node.client.Ledger.Row;
@@ -31,7 +33,7 @@ final class PostSender {
   /** An outage may end just before one repeat, but then the post succeeds before the next. */
   private static final int ACCEPTED_REPEATS = 2;
 
-  /** Between these, another sender's note can show that the URL and the credentials are right. */
+  /** The failures after which a run with no accepted post, and no other note, blames the URL. */
   private static final int UNEXPLAINED_ATTEMPTS = 3;
 
   /** A failure. Unless it is a {@code refusal}, the post is to be attempted again. */
@@ -59,12 +61,20 @@ final class PostSender {
   private final DeviceInbox inbox;
   private final RecordsSystem system;
   private final Ledger ledger;
+  private final Predicate<JsonNode> mayAwaitOtherNote;
   private final Map<String, Streak> streaks = new HashMap<>();
   private @Nullable Request lastAccepted;
+  private @Nullable String confirmedPage;
   private long acceptedCount;
   private int unexplainedCount;
 
-  PostSender(DeviceInbox inbox, RecordsSystem system, Ledger ledger) {
+  /** {@code mayAwaitOtherNote} tests whether this run may yet post another note than an entry's. */
+  PostSender(
+      DeviceInbox inbox,
+      RecordsSystem system,
+      Ledger ledger,
+      Predicate<JsonNode> mayAwaitOtherNote) {
+    this.mayAwaitOtherNote = mayAwaitOtherNote;
     this.inbox = inbox;
     this.system = system;
     this.ledger = ledger;
@@ -127,18 +137,32 @@ final class PostSender {
     return null;
   }
 
-  /** A system that has accepted posts without an HTML page is not the source of one. */
+  /**
+   * A system that has accepted posts without an HTML page is not the source of one. Nor is a page
+   * that a GET has too an answer to the post.
+   */
   private Acceptance sendRequest(Request request) throws IOException {
-    Acceptance acceptance;
+    Acceptance acceptance = sendOnce(request);
+    String page = acceptance.page();
+    if (page != null && ledger.answersWithoutHtml()) {
+      throw ApiException.createInterception("the server's answer has changed to an HTML page");
+    } else if (page == null || page.equals(confirmedPage)) {
+      return acceptance;
+    } else if (page.equals(system.client.getResource().findPage())) {
+      throw ApiException.createInterception("the URL answers POST and GET with one HTML page");
+    }
+    // A portal may have answered the post, and then let the GET pass.
+    Acceptance repeated = sendOnce(request);
+    confirmedPage = page.equals(repeated.page()) ? page : confirmedPage;
+    return repeated;
+  }
+
+  private Acceptance sendOnce(Request request) throws IOException {
     try {
-      acceptance = system.sendRequest(request);
+      return system.sendRequest(request);
     } catch (RuntimeException e) {
       throw new UnsendableException(e);
     }
-    if (acceptance.isHtmlPage() && ledger.answersWithoutHtml()) {
-      throw ApiException.createInterception("the server's answer has changed to an HTML page");
-    }
-    return acceptance;
   }
 
   /**
@@ -154,17 +178,21 @@ final class PostSender {
     Set<String> ids = new LinkedHashSet<>(List.of(SubmissionIds.getDeprecatedId(document)));
     for (String messageId : Post.listReplacedIds(entry)) {
       Version sent = ledger.findVersion(entry, messageId);
-      byte[] earlier =
+      JsonNode earlier =
           inbox
               .findNoteOrTombstone(messageId)
               .filter(
                   found ->
                       found.path("sender").equals(entry.path("sender"))
-                          || (found.has("onward") && entry.has("onward")))
-              .map(OpenRosaServer::decodeDocument)
-              .orElse(new byte[0]);
-      ids.add(sent == null ? SubmissionIds.getInstanceId(earlier) : sent.instanceId());
-      ids.add(SubmissionIds.getDeprecatedId(earlier));
+                          || (entry.has("onward")
+                              && (found.has("onward") || found.has("instance_id"))))
+              .orElse(MissingNode.getInstance());
+      byte[] earlierDocument = OpenRosaServer.decodeDocument(earlier);
+      ids.add(
+          sent == null
+              ? earlier.path("instance_id").asText(SubmissionIds.getInstanceId(earlierDocument))
+              : sent.instanceId());
+      ids.add(SubmissionIds.getDeprecatedId(earlierDocument));
     }
     ids.removeAll(List.of("", SubmissionIds.getInstanceId(document)));
     ids.add("");
@@ -231,7 +259,9 @@ final class PostSender {
     } else if (answer.isConfigurationRefused()) {
       throw answer;
     } else if (lastAccepted == null) {
-      if (post.type() != Post.Type.NOTICE && ++unexplainedCount >= UNEXPLAINED_ATTEMPTS) {
+      if (post.type() != Post.Type.NOTICE
+          && ++unexplainedCount >= UNEXPLAINED_ATTEMPTS
+          && !mayAwaitOtherNote.test(post.entry())) {
         throw answer;
       }
       return post.type() == Post.Type.NOTICE;

@@ -68,6 +68,35 @@ class CorrectedFormTest {
     assertThat(clinic.client().getJson("/v1/inbox").findValues("set_aside")).isEmpty();
   }
 
+  /** The second cursor file stands for another member's forwarder. */
+  @Test
+  void forwarderThatNeverSawADeletedOriginalPostsItsCorrectionAsAnEdit() throws Exception {
+    server.responder = this::answerLikeCentral;
+    String originalId = sendForm("<instanceID>uuid:0a</instanceID>", null);
+    forwardInbox(new OpenRosaServer(server.createClient("", "/")));
+    sendForm("<instanceID>uuid:0b</instanceID>", originalId);
+    clinic.client().deleteResource("/v1/inbox/1");
+    clinic.stopNode();
+    clinic = program.startNode("clinic");
+
+    MockServer.forwardInbox(
+        clinic,
+        program.getDirectory().resolve("other"),
+        new OpenRosaServer(server.createClient("", "/")));
+
+    assertThat(currentIds).containsExactly("uuid:0b");
+  }
+
+  @Test
+  void tombstoneKeepsNoInstanceIdThatMayNameAPatient() throws Exception {
+    String messageId = sendForm("<instanceID>uuid:Baraka-Ouma</instanceID>", null);
+
+    clinic.client().deleteResource("/v1/inbox/1");
+
+    assertThat(clinic.client().getJson("/v1/inbox/messages/" + messageId + "?deleted=true"))
+        .matches(tombstone -> !tombstone.toString().contains("Baraka"));
+  }
+
   @Test
   void webhookGetsBothVersionsAndTheirLink() throws Exception {
     String originalId = sendVersion(0, null);
@@ -91,10 +120,12 @@ class CorrectedFormTest {
   }
 
   private String sendVersion(int version, String correctedId) throws IOException {
-    String document =
-        "<data id='referral'><name>Zoë</name><meta><instanceID>v%d</instanceID>%s</meta></data>"
-            .formatted(
-                version, version == 0 ? "" : "<deprecatedID>v" + (version - 1) + "</deprecatedID>");
+    String link = version == 0 ? "" : "<deprecatedID>v" + (version - 1) + "</deprecatedID>";
+    return sendForm("<instanceID>v" + version + "</instanceID>" + link, correctedId);
+  }
+
+  private String sendForm(String meta, String correctedId) throws IOException {
+    String document = "<data id='referral'><name>Zoë</name><meta>" + meta + "</meta></data>";
     JsonNode request =
         Json.createObject()
             .put("destination", "clinic")
@@ -108,7 +139,7 @@ class CorrectedFormTest {
 
   private Answer answerLikeCentral(Call call) {
     Matcher ids =
-        Pattern.compile("<instanceID>(\\w+)</instanceID>(<deprecatedID>(\\w+))?")
+        Pattern.compile("<instanceID>([\\w:]+)</instanceID>(<deprecatedID>([\\w:]+))?")
             .matcher(call.body());
     if (!ids.find()) {
       return new Answer(204);

@@ -3,13 +3,20 @@ package org.vikela.node.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +32,7 @@ import org.vikela.node.client.MockServer.Answer;
 import org.vikela.node.client.MockServer.Call;
 import org.vikela.node.testing.TestNode;
 import org.vikela.node.testing.TestProgram;
+import org.vikela.runtime.driver.DaemonThreads;
 
 /** What the answer to one post may do to the others. */
 class ForwarderIsolationTest {
@@ -151,27 +159,118 @@ class ForwarderIsolationTest {
   void pageOfAPortalIsNoAcceptance(String usualBody, String body, boolean isPortal)
       throws Exception {
     sendForm(amina, "first", "");
-    server.responder = call -> new Answer(200, HTML, usualBody);
+    answerPosts(call -> new Answer(200, HTML, usualBody));
     forwardInbox(false);
     sendForm(amina, "second", "");
-    server.responder = call -> new Answer(200, HTML, server.calls.size() == 2 ? body : usualBody);
+    server.calls.clear();
+    answerPosts(call -> new Answer(200, HTML, server.calls.size() == 1 ? body : usualBody));
+
+    assertThat(countRetries()).isEqualTo(isPortal ? 1 : 0);
+    assertThat(listValues("forwarded")).containsExactly("true", "true");
+  }
+
+  /** The portal answers the first {@code interceptedCount} requests, whatever their method. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "7, false", "1, true", "6, true"})
+  void staticPageIsNoAcceptanceOfTheFirstPost(int interceptedCount, boolean receiverHasPage)
+      throws Exception {
+    String messageId = sendForm(amina, "first", "");
+    List<String> savedBodies = new CopyOnWriteArrayList<>();
+    server.responder =
+        call -> {
+          int count = server.calls.size();
+          if (count <= interceptedCount) {
+            return new Answer(200, HTML, "<html>No data bundle at 10:0" + count + "</html>");
+          } else if (!call.method().equals("POST")) {
+            return new Answer(405);
+          }
+          savedBodies.add(call.body());
+          return new Answer(200, HTML, receiverHasPage ? "<html>Saved</html>" : "OK");
+        };
 
     forwardInbox(false);
 
-    assertThat(server.calls).hasSize(isPortal ? 3 : 2);
-    assertThat(listValues("forwarded")).containsExactly("true", "true");
+    assertThat(savedBodies).anyMatch(body -> body.contains(messageId));
+    assertThat(listValues("forwarded")).containsExactly("true");
+  }
+
+  @Test
+  void receiversOwnPageIsCheckedOnce() throws Exception {
+    sendForm(amina, "first", "");
+    sendForm(amina, "second", "");
+    answerPosts(call -> new Answer(200, HTML, "<html>Saved as " + server.calls.size() + "</html>"));
+
+    forwardInbox(false);
+
+    assertThat(server.calls).map(Call::method).containsExactly("POST", "GET", "POST", "POST");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {403, 404})
+  void followingForwarderOutlastsAForbiddenFirstNote(int status) throws Exception {
+    String forbiddenId = sendForm(amina, "first", "");
+    sendForm(amina, "second", "");
+    server.responder = call -> new Answer(call.body().contains(forbiddenId) ? status : 201);
+    ExecutorService executor = Executors.newSingleThreadExecutor(new DaemonThreads("follower"));
+    Future<?> follower =
+        executor.submit(
+            () -> {
+              try (Webhook system = new Webhook(server.createClient("", "/"));
+                  Forwarder forwarder = createForwarder(system)) {
+                forwarder.followInbox(() -> {});
+              }
+              return null;
+            });
+    try {
+      await().until(() -> follower.isDone() || server.calls.size() > MAX_REQUEST_COUNT);
+      assertThat(follower).isNotDone();
+      clinic.waitForValue("/v1/inbox/1", "/failing/reason", "HTTP " + status);
+
+      sendForm(program.startNode("juma", clinic), "other", "");
+
+      await().until(() -> listValues("forwarded").equals(List.of("false", "true", "true")));
+      clinic.waitForValue("/v1/inbox/1", "/set_aside/reason", "HTTP " + status);
+    } finally {
+      executor.shutdownNow();
+      await().until(executor::isTerminated);
+    }
+  }
+
+  @Test
+  void singleRunServesEverySenderBeforeItBlamesTheUrl() throws Exception {
+    sendForm(amina, "forbidden", "");
+    sendForm(program.startNode("juma", clinic), "forbidden", "");
+    sendForm(program.startPublisher("doctor", clinic), "forbidden", "");
+    String allowedId = sendForm(program.startPublisher("nurse", clinic), "other", "");
+    server.responder = call -> new Answer(call.body().contains(allowedId) ? 201 : 403);
+
+    forwardInbox(false);
+
+    assertThat(listValues("forwarded")).containsExactly("false", "false", "false", "true");
   }
 
   @Test
   void receiversOwnPageIsAnAcceptanceWithEitherStatus() throws Exception {
     sendForm(amina, "first", "");
     sendForm(amina, "second", "");
+    answerPosts(
+        call -> new Answer(server.calls.size() == 1 ? 201 : 200, HTML, "<html>Saved</html>"));
+
+    assertThat(countRetries()).isZero();
+    assertThat(listValues("forwarded")).containsExactly("true", "true");
+  }
+
+  private void answerPosts(Function<Call, Answer> responder) {
     server.responder =
-        call -> new Answer(server.calls.size() == 2 ? 200 : 201, HTML, "<html>Saved</html>");
+        call -> call.method().equals("POST") ? responder.apply(call) : new Answer(405);
+  }
 
-    forwardInbox(false);
-
-    assertThat(server.calls).hasSize(2);
+  /** Forwards the inbox to a webhook, and returns the number of failed attempts. */
+  private long countRetries() throws Exception {
+    List<String> log = new ArrayList<>();
+    MockServer.forwardInbox(
+        clinic, getCursorFile(), new Webhook(server.createClient("", "/")), log::add);
+    return log.stream().filter(line -> line.contains("retrying")).count();
   }
 
   private static void attemptAll(Forwarder forwarder) throws Exception {

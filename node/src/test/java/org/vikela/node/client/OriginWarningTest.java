@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.node.client.Ledger.Status;
 import org.vikela.runtime.http.Json;
@@ -64,6 +65,22 @@ class OriginWarningTest {
     entry.put("index", 2).put("accepted_from", 1).remove("set_aside");
 
     assertThat(computeDuePosts().posts()).extracting(Post::type).containsExactly(Post.Type.ENTRY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"corrected, corrected_by", "corrected, retracted_by", "retracted, retracted_by"})
+  void formLeavesSetAsideOnceTheInboxShowsItAsOutdated(String warning, String field)
+      throws IOException {
+    entry.put("origin_warning", warning);
+    entry.setAll(computeDuePosts().marks());
+
+    entry.put(field, "00000000000000a2");
+
+    DuePosts due = computeDuePosts();
+    assertThat(due.posts()).isEmpty();
+    assertThat(due.marks().toString()).isEqualTo("{\"set_aside\":false}");
+    entry.remove("set_aside");
+    assertThat(computeDuePosts().isFinished()).isTrue();
   }
 
   @Test

@@ -122,6 +122,9 @@ final class ScoredRouter implements Router {
     /** Loaded at the first session, so that training can run while the weights are out of date. */
     private static final Scorer SCORER = Scorer.loadResources();
 
+    /** The gain of a move between equal carriers (journal/scarce-contacts.md). */
+    private static final double NEUTRAL_GAIN = 1.0 / 128;
+
     private final Advert own;
     private final Advert peer;
     private final Map<Integer, TokenSplit> splits = new HashMap<>();
@@ -147,11 +150,18 @@ final class ScoredRouter implements Router {
       // After a day most urgent notes have arrived, and their carriers do not know it yet.
       boolean timeCritical =
           note.isUrgent() && clock.getAgeMicros() - note.getPriorityStartMicros() < Micros.DAY;
-      return splits
-          .computeIfAbsent(
-              note.getDestination(),
-              index -> TokenSplit.scoreMeeting(SCORER, own, peer, findAddress(index)))
-          .countTokensToGive(note.getTokenCount(), peerTokenCount, timeCritical);
+      return findSplit(note).countTokensToGive(note.getTokenCount(), peerTokenCount, timeCritical);
+    }
+
+    @Override
+    public double estimateGain(RoutedNote note) {
+      return NEUTRAL_GAIN * StrictMath.exp(findSplit(note).computeAdvantage(note.getTokenCount()));
+    }
+
+    private TokenSplit findSplit(RoutedNote note) {
+      return splits.computeIfAbsent(
+          note.getDestination(),
+          index -> TokenSplit.scoreMeeting(SCORER, own, peer, findAddress(index)));
     }
 
     @Override

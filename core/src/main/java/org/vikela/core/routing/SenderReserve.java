@@ -41,6 +41,11 @@ final class SenderReserve {
       }
 
       @Override
+      public double estimateGain(RoutedNote note) {
+        return route.estimateGain(hideReserve(note));
+      }
+
+      @Override
       public boolean isCloserTo(int destination) {
         return route.isCloserTo(destination);
       }

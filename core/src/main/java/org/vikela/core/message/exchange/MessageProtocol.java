@@ -61,6 +61,7 @@ public final class MessageProtocol implements Protocol {
 
   private final OfferRepeater repeater;
   private final KeyCache keys = new KeyCache();
+  private final StreamClaims streamClaims = new StreamClaims();
   private final AnswerCache answers;
   private final Map<Integer, PeerExchange> exchangesByPeer = new LinkedHashMap<>();
   private final Map<Integer, PeerExchange> meteredExchangesByPeer = new HashMap<>();
@@ -314,6 +315,7 @@ public final class MessageProtocol implements Protocol {
       boolean directOnly,
       boolean wholeIds,
       @Nullable Handover handover,
+      LinkArbiter arbiter,
       Predicate<EnergyUse> hasEnergyFor) {
     CopyBuffer buffer = relay.buffer();
     PeerRoute route = routing.getRoute(session);
@@ -332,6 +334,9 @@ public final class MessageProtocol implements Protocol {
             handover);
     AnswerCache.PeerView peerCopies =
         answers.openView(session.getPeer().index(), session.getPeerIncarnation());
+    CopyValuation valuation = new CopyValuation(policy, kernel.getClock());
+    BlockedNoteRetry retry =
+        new BlockedNoteRetry(kernel.getTimers(), buffer, relay.outbox().getFacilities(), session);
     TransferSender transfers =
         new TransferSender(
             kernel,
@@ -342,11 +347,11 @@ public final class MessageProtocol implements Protocol {
             policy,
             new ConfirmationRecorder(buffer, session.getPeer().index(), handover),
             peerCopies,
-            hasEnergyFor);
+            new BodyQueue(session, valuation, arbiter, streamClaims, retry, hasEnergyFor));
     OfferSender offers =
         new OfferSender(
             session,
-            policy,
+            valuation,
             peerCopies,
             transfers,
             new CopyReconciler(session, membership, relay, peerCopies),

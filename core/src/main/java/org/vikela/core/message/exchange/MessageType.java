@@ -112,6 +112,11 @@ enum MessageType {
   RANGES(30),
   /** For each of the unanswered ranges: 0 if its digest is equal, or else 1 plus its copy count. */
   RANGE_ANSWER(31),
+  /**
+   * In a local session, the {@link LinkArbiter} levels of the next urgent and routine bodies: a
+   * byte each, which is 6 ln(1 + cost), or 255 for none.
+   */
+  COSTS(32),
   /** A record of a later version, which is skipped. */
   UNKNOWN(-1);
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.session.Session;
 
@@ -29,11 +30,11 @@ final class OfferQueue {
   private final Deque<Copy> rechecks = new ArrayDeque<>();
   private long inOrderBytes;
 
-  OfferQueue(Session session, TokenPolicy policy, AnswerCache.PeerView answers) {
+  OfferQueue(Session session, CopyValuation valuation, AnswerCache.PeerView answers) {
     this.session = session;
-    this.policy = policy;
+    policy = valuation.policy();
     this.answers = answers;
-    queue = new FairQueue(policy::isDirect, copy -> !answers.isHeld(copy));
+    queue = new FairQueue(valuation, copy -> !answers.isHeld(copy));
   }
 
   boolean isEmpty() {
@@ -94,7 +95,15 @@ final class OfferQueue {
       return new Entry(copy, TrafficClass.ofCopy(copy, policy.isReplica(copy)));
     }
     TrafficClass trafficClass = queue.getNextClass();
-    return new Entry(queue.removeNext(), trafficClass);
+    return new Entry(queue.removeNext(trafficClass), trafficClass);
+  }
+
+  /** Removes the next routine copy if it is for the peer, and waits behind urgent ones. */
+  @Nullable Entry pollBlockedDelivery() {
+    Copy next = hasUrgentCopy() ? queue.peekNext(TrafficClass.ROUTINE) : null;
+    return next == null || !policy.isDirect(next)
+        ? null
+        : new Entry(queue.removeNext(TrafficClass.ROUTINE), TrafficClass.ROUTINE);
   }
 
   /**

@@ -67,7 +67,7 @@ final class OfferSender {
   /** {@code answerListener} gets each page, once the peer's answer has been applied. */
   OfferSender(
       Session session,
-      TokenPolicy policy,
+      CopyValuation valuation,
       AnswerCache.PeerView answers,
       TransferSender transfers,
       CopyReconciler reconciler,
@@ -75,13 +75,13 @@ final class OfferSender {
       boolean wholeIds,
       Consumer<List<Copy>> answerListener) {
     this.session = session;
-    this.policy = policy;
+    policy = valuation.policy();
     this.transfers = transfers;
     this.reconciler = reconciler;
     this.hasEnergyFor = hasEnergyFor;
     this.wholeIds = wholeIds;
     this.answerListener = answerListener;
-    unoffered = new OfferQueue(session, policy, answers);
+    unoffered = new OfferQueue(session, valuation, answers);
   }
 
   CopyReconciler getReconciler() {
@@ -272,8 +272,15 @@ final class OfferSender {
   private Map<Integer, List<OfferQueue.Entry>> takeGroups() {
     Map<Integer, List<OfferQueue.Entry>> groups = new TreeMap<>();
     int remainingBytes = session.getBatchBytes() / PAGES_PER_BATCH;
+    // These offers let the peer's routine notes take their turns among the urgent ones.
+    int deliveryCount =
+        transfers.getArbiter().isEnabled()
+            ? Math.min(MAX_PAGE_SIZE, remainingBytes / Long.BYTES)
+                / (LinkArbiter.URGENT_BYTES_PER_DELIVERY_BYTE + 1)
+            : 0;
     for (int count = 0; count < MAX_PAGE_SIZE && remainingBytes > 0 && !unoffered.isEmpty(); ) {
-      OfferQueue.Entry entry = unoffered.removeNext();
+      OfferQueue.Entry delivery = count < deliveryCount ? unoffered.pollBlockedDelivery() : null;
+      OfferQueue.Entry entry = delivery == null ? unoffered.removeNext() : delivery;
       Copy copy = entry.copy();
       boolean direct = policy.isDirect(copy);
       if (!direct && reconciler.isRedundantOffer(copy)) {

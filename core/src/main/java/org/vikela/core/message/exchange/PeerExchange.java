@@ -61,6 +61,7 @@ final class PeerExchange implements Conversation {
   private final Settlement settlement;
   private final AnnouncementSender announcements;
   private final TransferReceiver receiver;
+  private final LinkArbiter arbiter;
   private final boolean largeBuffer;
   private final @Nullable Handover handover;
   private final Map<EnergyUse, Boolean> energyInStep = new EnumMap<>(EnergyUse.class);
@@ -93,6 +94,7 @@ final class PeerExchange implements Conversation {
     persistent = session.getPlan().isPersistent();
     announcements = new AnnouncementSender(session, relay.incarnations());
     receiver = protocol.createReceiver(session, announcements, this::hasEnergyFor);
+    arbiter = new LinkArbiter(session);
     largeBuffer =
         relay.buffer().getOwnCount() + relay.buffer().getRelayedCount() > MAX_SMALL_BUFFER_COPIES;
     long knownIncarnation = relay.incarnations().getIncarnation(session.getPeer());
@@ -132,7 +134,11 @@ final class PeerExchange implements Conversation {
       case ANSWER -> requireSenders().offers().onAnswer(message);
       case RANGES -> requireSenders().offers().getReconciler().onRanges(message);
       case RANGE_ANSWER -> requireSenders().offers().getReconciler().onAnswer(message);
-      case BODIES -> receiver.onBodies(message);
+      case BODIES -> {
+        arbiter.recordBodies(message.getRemainingBytes(), false);
+        receiver.onBodies(message);
+      }
+      case COSTS -> arbiter.onCosts(message);
       case TOKENS -> receiver.onTokens(message);
       case PLACEHOLDER -> receiver.onPlaceholder(message);
       case PIN -> receiver.onPin(message);
@@ -292,7 +298,9 @@ final class PeerExchange implements Conversation {
 
   private SessionScheduler startSending(
       boolean directOnly, boolean wholeIds, boolean peerReleasesLink) {
-    senders = protocol.createSenders(session, directOnly, wholeIds, handover, this::hasEnergyFor);
+    senders =
+        protocol.createSenders(
+            session, directOnly, wholeIds, handover, arbiter, this::hasEnergyFor);
     scheduler =
         new SessionScheduler(
             session, senders, peerReleasesLink, receiver, transit, memberSync, this::hasEnergyFor);

@@ -88,6 +88,7 @@ final class SessionScheduler {
       batchSent = sendOtherWork(batchSent);
     }
     releaseLinkIfUnused(batchSent);
+    transfers.sendCosts();
     return batchSent;
   }
 
@@ -140,7 +141,10 @@ final class SessionScheduler {
 
   /** Returns whether the later channels must hold their batches. */
   boolean isAwaitingReply() {
-    return offers.isAwaitingAnswer() || transfers.isAwaitingResult() || reserved;
+    return offers.isAwaitingAnswer()
+        || transfers.isAwaitingResult()
+        || reserved
+        || transfers.isPaused();
   }
 
   /** Returns whether an urgent note has yet to cross the session, in either direction. */
@@ -166,6 +170,7 @@ final class SessionScheduler {
   private boolean isAwaitingUrgentReply() {
     return offers.isAwaitingUrgentAnswer()
         || transfers.isAwaitingUrgentResult()
+        || transfers.getArbiter().hasPeerUrgentBody()
         || (peerReleasesLink && receiver.isAwaitingUrgentNote());
   }
 

@@ -19,6 +19,11 @@ import org.vikela.core.session.Session;
  * path to a hub}, and one of an urgent note the {@link GatewayPaths path to a gateway}.
  */
 final class TokenPolicy {
+  /** Bounds by how much the notes for a peer can outweigh those that it would carry. */
+  private static final double MIN_CARRIER_GAIN = 1.0 / 128;
+
+  private static final double MAX_CARRIER_GAIN = 0.25;
+
   private final Session session;
   private final int peerIndex;
   private final PeerRoute route;
@@ -163,6 +168,19 @@ final class TokenPolicy {
             || nextHop == peerIndex
         ? tokenCount
         : Math.max(0, Math.min(tokenCount, spareCount - 1));
+  }
+
+  /**
+   * Returns the share of a delivery that giving {@code copy} to the peer is worth. A carrier that
+   * the sender chose, or that starts a path, is as good as the best that the router knows.
+   */
+  double estimateGain(Copy copy) {
+    if (isDirect(copy)) {
+      return 1;
+    }
+    return isHandedOver(copy) || isOnPath(copy)
+        ? MAX_CARRIER_GAIN
+        : Math.max(MIN_CARRIER_GAIN, Math.min(MAX_CARRIER_GAIN, route.estimateGain(copy)));
   }
 
   /** A delivered copy needs a member other than the one who has it. */

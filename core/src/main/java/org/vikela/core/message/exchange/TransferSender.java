@@ -4,23 +4,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.discovery.EnergyUse;
 import org.vikela.core.kernel.Kernel;
 import org.vikela.core.message.buffer.Copy;
 import org.vikela.core.message.buffer.CopyBuffer;
 import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.SealedNote;
-import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.relay.NoteIntake;
 import org.vikela.core.message.relay.Relay;
 import org.vikela.core.message.relay.Reply;
@@ -60,29 +54,14 @@ final class TransferSender {
   private final TokenPolicy policy;
   private final ConfirmationRecorder confirmations;
   private final AnswerCache.PeerView answers;
-  private final Predicate<EnergyUse> hasEnergyFor;
   private final NoteDeltaCodec codec = new NoteDeltaCodec();
   private final AgeCodec ages;
   private final TokenSender tokens;
   private final BlockedNoteRetry retry;
-  private final FairQueue queue;
-  private final FragmentAllowance fragments;
-
-  /** A promoted copy can be in {@link #queue} twice; only the first removal finds it here. */
-  private final Set<Copy> queuedCopies = new HashSet<>();
-
-  private final Set<Copy> copiesWithKnownKey = new HashSet<>();
-
-  /** The streams over the peer's quota, and whether that applies to their urgent notes too. */
-  private final Map<StreamId, Boolean> streamsOverQuota = new HashMap<>();
-
-  /** The streams whose delivered copies the peer refuses, which says nothing of their others. */
-  private final Set<StreamId> replicaStreamsOverQuota = new HashSet<>();
-
+  private final BodyQueue queue;
   private final Deque<SentRecord> unanswered = new ArrayDeque<>();
   private final List<Copy> heldBackCopies = new ArrayList<>();
   private final UrgentExpectation expectation = new UrgentExpectation();
-  private Consumer<Copy> skipListener = copy -> {};
   private @Nullable Consumer<Copy> bodyGate;
   private int unansweredBytes;
   private boolean relayedInLastBatch;
@@ -98,7 +77,7 @@ final class TransferSender {
       TokenPolicy policy,
       ConfirmationRecorder confirmations,
       AnswerCache.PeerView answers,
-      Predicate<EnergyUse> hasEnergyFor) {
+      BodyQueue queue) {
     this.session = session;
     this.receipts = receipts;
     buffer = relay.buffer();
@@ -106,19 +85,16 @@ final class TransferSender {
     this.policy = policy;
     this.confirmations = confirmations;
     this.answers = answers;
-    this.hasEnergyFor = hasEnergyFor;
+    this.queue = queue;
     peerIndex = session.getPeer().index();
     ages = new AgeCodec(kernel.getClock());
     tokens = new TokenSender(session, buffer, policy, ages);
-    queue = new FairQueue(policy::isDirect, copy -> true);
-    retry =
-        new BlockedNoteRetry(kernel.getTimers(), buffer, relay.outbox().getFacilities(), session);
-    fragments = new FragmentAllowance(session.getPlan());
+    retry = queue.getRetry();
   }
 
   /** {@code listener} gets each copy that does not cross for a reason that may pass. */
   void setSkipListener(Consumer<Copy> listener) {
-    skipListener = listener;
+    queue.setSkipListener(listener);
   }
 
   /**
@@ -130,15 +106,12 @@ final class TransferSender {
   }
 
   void reportSkipped(Copy copy) {
-    skipListener.accept(copy);
+    queue.reportSkipped(copy);
   }
 
   /** Starts the senders' allowances again, and forgets which streams were over the peer's quota. */
   void resetAllowances() {
     queue.resetAllowances();
-    streamsOverQuota.clear();
-    replicaStreamsOverQuota.clear();
-    fragments.clearQuotas();
   }
 
   /** Returns the size of the accepted notes that have not been sent. */
@@ -179,16 +152,21 @@ final class TransferSender {
   }
 
   boolean isOverQuota(Copy copy) {
-    if (!replicaStreamsOverQuota.isEmpty()
-        && replicaStreamsOverQuota.contains(copy.getStream())
-        && policy.isReplica(copy)) {
-      return true;
-    } else if (copy.isFragment()) {
-      return fragments.isOverQuota(copy);
-    }
-    Boolean urgentRefused =
-        streamsOverQuota.isEmpty() ? null : streamsOverQuota.get(copy.getStream());
-    return urgentRefused != null && (urgentRefused || !copy.isUrgent());
+    return queue.isOverQuota(copy);
+  }
+
+  LinkArbiter getArbiter() {
+    return queue.getArbiter();
+  }
+
+  /** Returns whether the next body waits for the peer's, which are worth more. */
+  boolean isPaused() {
+    return queue.isPaused();
+  }
+
+  /** Tells the peer of any change in what the next bodies are worth. */
+  void sendCosts() {
+    queue.sendCosts();
   }
 
   /** Returns whether tokens wait for the acknowledgement of bodies. */
@@ -228,7 +206,7 @@ final class TransferSender {
     } else if (reply.tokenCount() == 0) {
       enqueueBody(copy, isReplica.getAsBoolean());
       if (reply.kind() == Reply.Kind.KEY_KNOWN) {
-        copiesWithKnownKey.add(copy);
+        queue.markKeyKnown(copy);
       }
     } else if ((copy.isUrgent() && !reply.urgent())
         || policy.chooseTokenCount(copy, reply.tokenCount()) > 0) {
@@ -245,7 +223,14 @@ final class TransferSender {
       return false;
     }
     boolean urgent = hasUrgentBody();
-    List<Copy> batch = unansweredBytes < MAX_UNANSWERED_BYTES ? takeBatch(lowestClass) : List.of();
+    // The link idles for a round trip after relayed bodies, so later batches of them are doubled,
+    // except between two neighbors, whose round trip is short and whose cut loses a whole batch.
+    int batchBytes = getBatchBytes() * (relayedInLastBatch && !getArbiter().isEnabled() ? 2 : 1);
+    List<Copy> batch =
+        unansweredBytes < MAX_UNANSWERED_BYTES
+            ? queue.takeBatch(lowestClass, batchBytes)
+            : List.of();
+    sendCosts();
     boolean relayed = !batch.stream().allMatch(policy::isDirect);
     // Tokens for notes that the peer holds share the commit of the first batch that needs one.
     if (tokens.hasGrants() && (relayedInLastBatch || !relayed)) {
@@ -314,7 +299,7 @@ final class TransferSender {
         .filter(copy -> buffer.isOwn(copy) && !copy.isFragment())
         .filter(copy -> policy.isDirect(copy) && policy.isLive(copy))
         .forEach(buffer.getTakers()::recordUnansweredDelivery);
-    retry.cancelRepeats();
+    queue.onClosed();
     tokens.onClosed(settlement);
   }
 
@@ -358,15 +343,7 @@ final class TransferSender {
         codec.forgetKeys();
         enqueueBody(copy, policy.isReplica(copy));
       }
-      case OVER_QUOTA -> {
-        if (policy.isReplica(copy) && !policy.isDirect(copy)) {
-          replicaStreamsOverQuota.add(copy.getStream());
-        } else if (copy.isFragment()) {
-          fragments.markOverQuota(copy);
-        } else {
-          streamsOverQuota.merge(copy.getStream(), copy.isUrgent(), Boolean::logicalOr);
-        }
-      }
+      case OVER_QUOTA -> queue.markOverQuota(copy);
       default -> intake.applyReply(copy, reply, peerIndex);
     }
   }
@@ -375,63 +352,17 @@ final class TransferSender {
     answers.setHeld(copy, false);
     if (bodyGate != null) {
       bodyGate.accept(copy);
-    } else if (!copy.isAttachment() || fragments.chargeBody(copy)) {
-      queuedCopies.add(copy);
-      queue.addCopy(copy, replica);
+    } else {
+      queue.addCopyIfAllowed(copy, replica);
     }
   }
 
   void enqueueChosenBody(Copy copy) {
-    queuedCopies.add(copy);
     queue.addCopy(copy, false);
   }
 
   private int getBatchBytes() {
     return Math.min(MAX_BATCH_BYTES, session.getBatchBytes());
-  }
-
-  /**
-   * The link idles for a round trip after relayed bodies, so later batches of them are doubled. An
-   * urgent note shares no batch with a later class, whose bodies would delay it or its tokens.
-   */
-  private List<Copy> takeBatch(TrafficClass lowestClass) {
-    List<Copy> batch = new ArrayList<>();
-    int remainingBytes = getBatchBytes() * (relayedInLastBatch ? 2 : 1);
-    TrafficClass lastClass = hasUrgentBody() ? TrafficClass.URGENT : lowestClass;
-    while (remainingBytes > 0 && batch.size() < OfferSender.MAX_PAGE_SIZE) {
-      Copy copy = takeNext(lastClass);
-      if (copy == null && batch.isEmpty() && lastClass != lowestClass) {
-        return takeBatch(lowestClass);
-      } else if (copy == null) {
-        break;
-      }
-      batch.add(copy);
-      remainingBytes -= copy.getSizeBytes();
-    }
-    return batch;
-  }
-
-  /** A repeat precedes the queued copies of its class. */
-  private @Nullable Copy takeNext(TrafficClass lowestClass) {
-    while (true) {
-      boolean queued = queue.hasCopyDownTo(lowestClass);
-      TrafficClass trafficClass = queued ? queue.getNextClass() : lowestClass;
-      Copy repeat = retry.pollRepeat(trafficClass);
-      if (repeat != null || !queued) {
-        return repeat;
-      }
-      Copy copy = queue.removeNext();
-      boolean direct = policy.isDirect(copy);
-      if (queuedCopies.remove(copy)
-          && (direct ? policy.isLive(copy) : policy.chooseTokenCount(copy, 0) > 0)) {
-        if (isOverQuota(copy) || !hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
-          reportSkipped(copy);
-        } else if (direct || policy.reserveBody(copy)) {
-          return copy;
-        }
-      }
-      copiesWithKnownKey.remove(copy);
-    }
   }
 
   /** A destination shows each record's notes on arrival, so a batch has several such records. */
@@ -468,9 +399,7 @@ final class TransferSender {
       receipts.sendProof(note);
       copy.getAge(ages.clock()).write(message);
       codec.writeNote(
-          message,
-          new NoteDeltaCodec.Entry(note, copy.isUrgent()),
-          copiesWithKnownKey.remove(copy));
+          message, new NoteDeltaCodec.Entry(note, copy.isUrgent()), queue.pollKeyKnown(copy));
       payloadBytes += note.getPayloadBytes();
       expectation.recordBody(copy.isUrgent(), copy.getSizeBytes());
       if (copy.isAttachment()) {
@@ -479,6 +408,7 @@ final class TransferSender {
     }
     unanswered.add(new SentRecord(copies, bodyBytes, urgentInLastBatch, null));
     unansweredBytes += bodyBytes;
+    getArbiter().recordBodies(bodyBytes, true);
     // A frame arrives whole, so tokens and replies must not share one with bodies.
     session.endFrame();
     if (copies.stream().anyMatch(copy -> buffer.isOwn(copy) && policy.isDirect(copy))) {

@@ -32,6 +32,14 @@ public record TokenSplit(TokenScores giver, TokenScores taker, float airtimeCost
     return new TokenSplit(taker, giver, airtimeCost);
   }
 
+  /**
+   * Returns the logarithm of what the taker's first token is worth, over the least valuable of the
+   * giver's {@code giverCount}.
+   */
+  public float computeAdvantage(int giverCount) {
+    return taker.first() - giver.scoreNextToken(Math.max(0, giverCount - 1));
+  }
+
   /** Takes logarithmic time. */
   @Override
   public int countTokensToGive(int giverCount, int takerCount, boolean timeCritical) {

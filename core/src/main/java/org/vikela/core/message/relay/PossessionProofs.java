@@ -61,6 +61,12 @@ public final class PossessionProofs implements Topic {
   /** The challenges that arrived before their items, by {@link #computeItemKey}. Soft state. */
   private final Map<Long, PossessionChallenge> earlyChallenges = new LinkedHashMap<>();
 
+  /** The items that need every colleague's response, which an absent one can hold up for days. */
+  private final ChallengeWindow firstHalfWindow;
+
+  /** The items past half of their lifetime, which need one response. */
+  private final ChallengeWindow secondHalfWindow;
+
   PossessionProofs(
       Kernel kernel,
       Membership membership,
@@ -82,6 +88,9 @@ public final class PossessionProofs implements Topic {
     this.fragments = fragments;
     this.changes = changes;
     selfIndex = membership.getSelf().index();
+    firstHalfWindow = new ChallengeWindow(kernel.getClock());
+    secondHalfWindow = new ChallengeWindow(kernel.getClock());
+    log.setRetentionTest(this::isOfOpenItem);
   }
 
   @Override
@@ -128,11 +137,30 @@ public final class PossessionProofs implements Topic {
    * @param needsProof accepts the facilities whose members cannot compare their inboxes instead
    */
   public void issueChallenges(long sealedId, IntPredicate needsProof) {
+    advanceWindows();
+    challengeItems(sealedId, needsProof);
+  }
+
+  private void advanceWindows() {
+    firstHalfWindow.advanceWindow(sealedId -> challengeItems(sealedId, facility -> true));
+    secondHalfWindow.advanceWindow(sealedId -> challengeItems(sealedId, facility -> true));
+  }
+
+  /** Returns whether {@code rumor} is an own challenge that is open, or a response to one. */
+  private boolean isOfOpenItem(Rumor rumor) {
+    PossessionChallenge challenge = PossessionChallenge.read(new ByteReader(rumor.getContent()));
+    long key = computeItemKey(challenge.receipt(), selfIndex);
+    return challenge.challenger() == selfIndex
+        && (firstHalfWindow.isOpen(key) || secondHalfWindow.isOpen(key));
+  }
+
+  private void challengeItems(long sealedId, IntPredicate needsProof) {
     SharedEntries.Delivery delivery = entries.findDelivery(sealedId);
     if (delivery != null) {
       int facility = delivery.header().stream().destination();
       if (!delivery.replicated() && needsProof.test(facility)) {
-        challengeColleagues(delivery.receipt(), delivery.header().stream().sender(), facility);
+        challengeColleagues(
+            sealedId, delivery.receipt(), delivery.header().stream().sender(), facility);
       }
       return;
     }
@@ -141,18 +169,20 @@ public final class PossessionProofs implements Topic {
       if (signed.signer() == selfIndex
           && needsProof.test(signed.facility())
           && !secondReceipts.hasMemberSigned(signed.receipt())) {
-        challengeColleagues(signed.receipt(), completion.getTarget(), signed.facility());
+        challengeColleagues(sealedId, signed.receipt(), completion.getTarget(), signed.facility());
       }
     }
   }
 
-  private void challengeColleagues(byte[] receipt, int sender, int facility) {
+  private void challengeColleagues(long sealedId, byte[] receipt, int sender, int facility) {
+    boolean isPastHalfLifetime = entries.isPastHalfLifetime(getMessageId(receipt));
+    ChallengeWindow window = isPastHalfLifetime ? secondHalfWindow : firstHalfWindow;
     byte[] nonceInput =
         new ByteWriter()
             .writeRaw(receipt)
             .writeLong(kernel.getEpoch())
             .writeLong(kernel.getClock().getAgeMicros() / RETRY_INTERVAL_MICROS)
-            .writeBoolean(entries.isPastHalfLifetime(getMessageId(receipt)))
+            .writeBoolean(isPastHalfLifetime)
             .toByteArray();
     byte[] secret = membership.getPrivateKeys().deriveSecret("possession nonce");
     long nonce = new ByteReader(Hashes.computeHmac(secret, nonceInput)).readLong();
@@ -160,7 +190,10 @@ public final class PossessionProofs implements Topic {
       PossessionChallenge challenge =
           new PossessionChallenge(
               receipt, sender, facility, selfIndex, kernel.getIncarnation(), nonce, colleague);
-      if (joinsTwoMembers(challenge) && !isStored(challenge) && hasItem(challenge)) {
+      if (joinsTwoMembers(challenge)
+          && !isStored(challenge)
+          && hasItem(challenge)
+          && window.openItem(computeItemKey(receipt, selfIndex), sealedId)) {
         startRumor(challenge.encode(), colleague);
       }
       Optional.ofNullable(earlyChallenges.remove(computeItemKey(receipt, colleague)))
@@ -206,6 +239,10 @@ public final class PossessionProofs implements Topic {
       return;
     }
     receipts.getHoldings().runWithColleague(challenge.colleague(), () -> confirmItem(challenge));
+    long key = computeItemKey(challenge.receipt(), selfIndex);
+    firstHalfWindow.closeItem(key);
+    secondHalfWindow.closeItem(key);
+    advanceWindows();
   }
 
   private void confirmItem(PossessionChallenge challenge) {

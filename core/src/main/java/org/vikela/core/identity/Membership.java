@@ -87,6 +87,11 @@ public final class Membership {
                         && entry.listRevokedGenerations().contains(self.generation()));
   }
 
+  /** Returns whether this handset is withdrawn, and a later cut or move can undo that. */
+  public boolean mayBeReinstated() {
+    return own.mayBeReinstated();
+  }
+
   /** Returns whether a handset works, and a revoked laptop has signed an entry at its index. */
   public boolean isReinstated(int index, long generation) {
     return roster.getStanding(index, generation) == Standing.ENROLLED

@@ -38,6 +38,19 @@ final class OwnHandset {
     return withdrawn;
   }
 
+  boolean mayBeReinstated() {
+    return withdrawn
+        && roster.listEntries(indexes.current()).stream()
+            .filter(
+                entry -> !entry.getMember().isDelegated() && entry.findVoidEnrolmentId() == null)
+            .noneMatch(
+                entry ->
+                    entry.listRevokedGenerations().contains(self.generation())
+                        || entry.listRetiredGenerations().contains(self.generation())
+                        || (!hasOwnKey(entry.getKeys())
+                            && entry.getMember().generation() >= self.generation()));
+  }
+
   /** Returns an entry of this handset, one of the programme's key if any, and then its proofs. */
   List<RosterEntry> listEntries() {
     RosterEntry preferred =

@@ -49,6 +49,9 @@ final class UplinkDialer {
   /** How often a dial that the energy or the bytes do not allow is considered again. */
   private static final long RECHECK_MICROS = 30 * Micros.MINUTE;
 
+  /** How often a withdrawn handset asks a hub whether it has been reinstated. */
+  private static final long PROBE_MICROS = 6 * Micros.HOUR;
+
   private final Kernel kernel;
   private final Membership membership;
   private final Discovery discovery;
@@ -61,6 +64,8 @@ final class UplinkDialer {
   private List<DialTarget> targets = new ArrayList<>();
   private boolean networkAvailable;
   private boolean selfIsHub;
+  private long nextProbeMicros = Long.MIN_VALUE;
+  private int probeCount;
 
   UplinkDialer(
       Kernel kernel,
@@ -255,7 +260,10 @@ final class UplinkDialer {
   }
 
   private void updateLinks() {
-    if (!networkAvailable || membership.isWithdrawn()) {
+    if (!networkAvailable) {
+      return;
+    } else if (membership.isWithdrawn()) {
+      probeIfDue();
       return;
     }
     boolean persistent = isPersistent();
@@ -284,6 +292,20 @@ final class UplinkDialer {
       }
     }
     timer.scheduleAt(dueMicros);
+  }
+
+  /** A hub refuses the handshake unless its roster lets this handset work. */
+  private void probeIfDue() {
+    if (!membership.mayBeReinstated() || targets.isEmpty()) {
+      return;
+    } else if (getNowMicros() >= nextProbeMicros) {
+      nextProbeMicros = getNowMicros() + PROBE_MICROS;
+      DialTarget target = targets.get(probeCount++ % targets.size());
+      if (!target.isInUse() && (isPersistent() || canAfford(false))) {
+        startDial(target);
+      }
+    }
+    timer.scheduleAt(nextProbeMicros);
   }
 
   /** Returns when to call this again. */

@@ -41,8 +41,14 @@ public final class Uplinks implements UplinkTable.Listener {
   private final UplinkDialer dialer;
   private final List<Consumer<Session>> sessionListeners = new ArrayList<>();
 
+  /**
+   * A withdrawn handset's probe stays open while it brings the entries before its reinstatement.
+   */
+  private boolean wasWithdrawn;
+
   public Uplinks(Kernel kernel, Membership membership, Sessions sessions, Discovery discovery) {
     this.membership = membership;
+    wasWithdrawn = membership.isWithdrawn();
     table = sessions.getUplinks();
     routes = new UplinkRoutes(membership);
     usage = new DataUsage(kernel);
@@ -147,7 +153,8 @@ public final class Uplinks implements UplinkTable.Listener {
   @Override
   public boolean onLinkOpened(Uplink uplink) {
     return (uplink.getEndpoint() == null || dialer.onLinkOpened(uplink))
-        && !membership.isWithdrawn();
+        && (!membership.isWithdrawn()
+            || (uplink.getEndpoint() != null && membership.mayBeReinstated()));
   }
 
   @Override
@@ -224,9 +231,10 @@ public final class Uplinks implements UplinkTable.Listener {
   }
 
   private void onMemberChanged(Member member) {
-    if (membership.isWithdrawn()) {
+    if (membership.isWithdrawn() && !(wasWithdrawn && membership.mayBeReinstated())) {
       table.closeAll();
     }
+    wasWithdrawn = membership.isWithdrawn();
     if (member.index() == membership.getSelf().index()
         || membership.getSettings().hubs().stream()
             .anyMatch(hub -> hub.deviceIndex() == member.index())) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
-import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
@@ -148,7 +147,6 @@ class LaptopConflictTest {
   }
 
   @Test
-  @ExpectedToFail(message = "handset is stopped")
   void handsetThatHeadquartersKeepsLearnsItFromAHub() {
     laptop.setHubs(nurse);
     laptop.delegateLaptop("team", "").revokeDevice(worker, nurse);

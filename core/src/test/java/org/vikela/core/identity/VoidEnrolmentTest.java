@@ -11,6 +11,7 @@ import org.vikela.core.Services;
 import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
@@ -72,6 +73,26 @@ class VoidEnrolmentTest {
     assertThat(TestApp.readTexts(nurse)).containsExactly("earlier", "referral", "later");
     assertThat(new TestInbox(nurse).listKinds()).containsOnly(InboxEntry.Kind.MESSAGE);
     assertThat(headquarters.listConflicts()).isEmpty();
+  }
+
+  @Test
+  void handsetThatOnlyDialsAHubGetsNothingUntilItIsKept() {
+    laptop.setHubs(nurse);
+    laptop.mergeWith(nurse);
+    laptop.pushRoster(mercy);
+    network.getInternet().connect(mercy);
+    TestAttachments.sendReferral(worker, "ward");
+    network.runSessions(worker, nurse);
+    network.runFor(Micros.DAY);
+    assertThat(TestApp.readInbox(mercy)).isEmpty();
+
+    keepChanges(laptop);
+    laptop.pushRoster(nurse);
+    network.runFor(7 * Micros.HOUR);
+    TestApp.sendNote(mercy, nurse, "later", Priority.URGENT);
+    network.runFor(Micros.HOUR);
+
+    assertThat(TestApp.readTexts(nurse)).containsExactly("referral", "later");
   }
 
   @Test

@@ -25,7 +25,11 @@ public record IdClaims(Roster roster) {
   /** Rejects a note that refers to one of {@code party}, if its id now means another worker. */
   public void requireSameOwner(Member party) {
     String id = party.enrolment().deviceId();
-    Member former = roster.findMember(party.index());
+    Member former =
+        listClaims(id).stream()
+            .filter(claim -> claim.index() == party.index())
+            .findFirst()
+            .orElse(null);
     Member present = findMember(id);
     if (former != null
         && present != null

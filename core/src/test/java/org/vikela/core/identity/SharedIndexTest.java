@@ -14,6 +14,9 @@ import org.vikela.core.kernel.DeviceSettings;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.Attachment;
 import org.vikela.core.message.api.AttachmentId;
+import org.vikela.core.message.api.InboxEntry;
+import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.NoteOrigin;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Priority;
@@ -120,27 +123,63 @@ class SharedIndexTest {
         .isThrownBy(() -> TestApp.retractNote(amina, messageId, "wrong patient"));
   }
 
-  @Test
-  @ExpectedToFail(message = "referrals of the colleague")
-  void membersCopyEachOthersReferralsFromBeforeTheRepair() {
-    List<String> memberIds = List.of(hospital.getDeviceId(), clinic.getDeviceId());
-    first.getAuthority().createFacility(createEnrolment("ward"), memberIds);
-    second.getAuthority().createFacility(createEnrolment("ward"), memberIds);
-    first.pushRoster(amina, hospital);
-    second.pushRoster(juma, clinic);
-    TestAttachments.sendReferral(amina, "ward");
-    TestAttachments.sendReferral(juma, "ward");
-    network.runSessions(amina, hospital);
-    network.runSessions(juma, clinic);
-    assertThat(listSenders(hospital)).containsExactly("amina");
-    assertThat(listSenders(clinic)).containsExactly("juma");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void membersCopyEachOthersReferralsFromBeforeTheRepair(boolean reboots) {
+    long referralId = deliverReferrals();
 
     repairRoster();
     network.runSessions(hospital, clinic, hospital);
+    if (reboots) {
+      network.getDevices().forEach(TestDevice::boot);
+    }
 
-    assertThat(listSenders(hospital))
-        .as("referrals of the colleague")
-        .containsExactly("amina", "juma");
+    assertThat(listSenders(hospital)).containsExactly("amina", "juma");
+    assertThat(listSenders(clinic)).containsExactly("juma", "amina");
+    for (TestDevice member : List.of(hospital, clinic)) {
+      assertThat(new TestInbox(member).listKinds()).containsOnly(InboxEntry.Kind.MESSAGE);
+      assertThat(TestAttachments.listReceived(member))
+          .map(received -> TestAttachments.readContent(member, received.id()).length)
+          .containsExactlyInAnyOrder(5_000, 6_000);
+    }
+    NoteRequest reply =
+        NoteRequest.of("juma", "result".getBytes(UTF_8), Priority.URGENT)
+            .withReferences(referralId, null);
+    hospital.call(services -> services.messages().send(reply));
+    network.runSessions(amina, hospital, juma, hospital, amina);
+    assertThat(TestApp.readTexts(juma)).containsExactly("result");
+    assertThat(TestApp.readTexts(amina)).isEmpty();
+  }
+
+  @Test
+  void revocationAtTheSharedIndexQuarantinesOnlyThatWorkersReferralOnBothMembers() {
+    deliverReferrals();
+    repairRoster();
+    network.runSessions(hospital, clinic, hospital);
+
+    second.revokeDevice(juma, hospital);
+    network.runSessions(hospital, clinic);
+
+    assertThat(new TestInbox(hospital).listKinds())
+        .containsExactly(InboxEntry.Kind.MESSAGE, InboxEntry.Kind.QUARANTINED);
+    assertThat(new TestInbox(clinic).listKinds())
+        .containsExactly(InboxEntry.Kind.QUARANTINED, InboxEntry.Kind.MESSAGE);
+  }
+
+  @Test
+  void onwardReferralNamesItsAuthorOnADeviceThatKnewTheOtherWorkerFirst() {
+    first.pushRoster(carrier);
+    long referralId = deliverReferrals();
+    repairRoster();
+    NoteRequest request = NoteRequest.of(carrier.getDeviceId(), new byte[0], Priority.URGENT);
+
+    clinic.call(services -> services.messages().getInbox().sendOnward(1, request, 0, referralId));
+    network.runSessions(clinic, carrier);
+
+    NoteContent content = TestApp.readInbox(carrier).get(0).message().content();
+    NoteOrigin origin = carrier.read(services -> services.messages().findOrigin(content));
+    assertThat(origin.sender().enrolment().deviceId()).isEqualTo("juma");
+    assertThat(origin.verified()).isTrue();
   }
 
   @Test
@@ -202,6 +241,23 @@ class SharedIndexTest {
     assertThat(TestApp.readTexts(amina)).contains("later to amina");
   }
 
+  /** One member of a ward gets each worker's referral. Returns the id of Juma's. */
+  private long deliverReferrals() {
+    List<String> memberIds = List.of(hospital.getDeviceId(), clinic.getDeviceId());
+    first.getAuthority().createFacility(createEnrolment("ward"), memberIds);
+    second.getAuthority().createFacility(createEnrolment("ward"), memberIds);
+    first.pushRoster(amina, hospital);
+    second.pushRoster(juma, clinic);
+    TestAttachments.sendReferral(amina, "ward", TestAttachments.createPhoto("a.jpg", 5_000));
+    long referralId =
+        TestAttachments.sendReferral(juma, "ward", TestAttachments.createPhoto("j.jpg", 6_000));
+    network.runSessions(amina, hospital);
+    network.runSessions(juma, clinic);
+    assertThat(listSenders(hospital)).containsExactly("amina");
+    assertThat(listSenders(clinic)).containsExactly("juma");
+    return referralId;
+  }
+
   /** The first laptop's push reveals the collision, and contacts spread its repair. */
   private void repairRoster() {
     second.pushRoster(carrier);
@@ -223,8 +279,15 @@ class SharedIndexTest {
         .toList();
   }
 
-  private static TestDevice enrollDevice(TestAuthority laptop, String deviceId) {
-    return laptop.enrollDevice(createEnrolment(deviceId), DeviceSettings.DEFAULT);
+  /** The seed depends on the id, since one from the index would give both handsets one epoch. */
+  private TestDevice enrollDevice(TestAuthority laptop, String deviceId) {
+    PrivateKeys keys = new PrivateKeys(Hashes.computeSha256(deviceId.getBytes(UTF_8)));
+    ProgramAuthority authority = laptop.getAuthority();
+    int index = authority.enroll(createEnrolment(deviceId), keys.getPublicKeys()).index();
+    return network.addDevice(
+        new Identity(authority.getRoster(), index, keys),
+        DeviceSettings.DEFAULT,
+        deviceId.hashCode());
   }
 
   private static Enrolment createEnrolment(String id) {

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OtherOwners;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.DeviceClock;
 import org.vikela.core.kernel.Kernel;
@@ -271,7 +272,9 @@ public final class ReceivedAttachments {
   public boolean isSignerUnknown(int sender, Fragment fragment) {
     AttachmentSignature signature = fragment.signature();
     return signature != null
-        && membership.findHandset(sender, signature.senderIncarnation()) == null;
+        && membership.findHandset(sender, signature.senderIncarnation()) == null
+        && !new OtherOwners(membership.getRoster())
+            .hasHandset(sender, signature.senderIncarnation());
   }
 
   /**

@@ -4,8 +4,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.vikela.core.identity.Member;
+import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OtherOwners;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
@@ -13,6 +17,7 @@ import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.NoteSignature;
 import org.vikela.core.message.note.ReceiptHash;
 import org.vikela.core.message.note.SendOrder;
+import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 import org.vikela.core.wire.FieldReader;
@@ -75,10 +80,42 @@ record CopiedNote(InboxRecord record, NoteHeader header, byte[] content, List<In
     return SendOrder.of(first.source().stream(), first.sequence() - 1);
   }
 
+  /** Returns whether the roster has a handset that the header can mean. */
+  boolean isSenderKnown(Membership membership) {
+    StreamId stream = header.stream();
+    return membership.findHandset(stream.sender(), stream.senderIncarnation()) != null
+        || new OtherOwners(membership.getRoster())
+            .hasHandset(stream.sender(), stream.senderIncarnation());
+  }
+
+  /**
+   * Returns null unless this is authentic. The result names its signer if that is one of the {@link
+   * OtherOwners} of its sender's index.
+   */
+  @Nullable CopiedNote verifySender(Membership membership, int facility) {
+    StreamId stream = header.stream();
+    Predicate<PublicKeys> verifier = keys -> isAuthentic(facility, keys);
+    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
+    if (sender != null && membership.verifyHandset(sender, verifier)) {
+      return this;
+    }
+    Member owner =
+        new OtherOwners(membership.getRoster())
+            .findSigner(stream.sender(), stream.senderIncarnation(), verifier);
+    if (owner == null) {
+      return null;
+    }
+    Facts facts =
+        record
+            .facts()
+            .withVersion(Fact.SENDER_OWNER, Facts.NO_SUBJECT, OtherOwners.computeCode(owner));
+    return new CopiedNote(record.withFacts(facts), header, content, gaps);
+  }
+
   /**
    * Returns whether all parts describe one note to {@code facility}, signed unless it is deleted.
    */
-  boolean isAuthentic(int facility, PublicKeys senderKeys) {
+  private boolean isAuthentic(int facility, PublicKeys senderKeys) {
     long sealedId = ReceiptHash.compute(getReceipt()).messageId();
     // Parsing the extension here lets the appender rely on it.
     if (header.listStatedRanges().isEmpty()

@@ -40,6 +40,10 @@ public enum Fact {
    * sender's own statement wins, and otherwise the earliest entry that a member has seen.
    */
   SENDER_ENTRY(14),
+  /**
+   * If two ids have the sender's index: the version is the {@code OtherOwners} code of the signer.
+   */
+  SENDER_OWNER(90),
 
   /** The subject is a correction by the note's sender, which may be held back or lost. */
   CORRECTED_BY(20),

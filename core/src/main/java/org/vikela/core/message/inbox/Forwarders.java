@@ -212,7 +212,7 @@ public final class Forwarders implements SharedItems {
    */
   private boolean isReleasedLate(InboxRecord entry) {
     if (!entry.isNote()
-        || !resolver.isSuspect(entry.stream())
+        || !resolver.isSuspect(entry.stream(), entry.facts())
         || resolver.isQuarantined(entry)
         || isForwardedBy(entry.facts(), membership.getOwnIndexes())) {
       return false;

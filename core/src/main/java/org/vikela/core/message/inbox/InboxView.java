@@ -99,7 +99,7 @@ public final class InboxView {
         index,
         getKind(record, message != null, quarantined),
         SenderNames.describeSender(membership, record),
-        standings.getStanding(stream),
+        standings.getStanding(stream, record.facts()),
         Correspondents.describeMember(membership, stream.destination()),
         stream.senderIncarnation(),
         record.source().epoch(),

@@ -6,8 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.OwnIndexes;
@@ -19,12 +19,13 @@ import org.vikela.core.message.note.StreamId;
  * revoked. It reads no clock, no payload and not whether a record is erased, so members with equal
  * facts agree, and a deletion changes no status (journal/inbox-facts.md).
  *
- * @param suspectTest tests whether the handset that wrote a stream may be revoked
+ * @param suspectTest tests whether the handset that wrote a stream, and a note with those facts,
+ *     may be revoked
  * @param addressResolver maps the indexes that one destination has had to one index
  */
 record NoteResolver(
     Records records,
-    Predicate<StreamId> suspectTest,
+    BiPredicate<StreamId, Facts> suspectTest,
     OwnIndexes ownIndexes,
     IntUnaryOperator addressResolver) {
   /**
@@ -126,8 +127,8 @@ record NoteResolver(
             .collect(Collectors.toList()));
   }
 
-  boolean isSuspect(StreamId stream) {
-    return suspectTest.test(stream);
+  boolean isSuspect(StreamId stream, Facts facts) {
+    return suspectTest.test(stream, facts);
   }
 
   boolean isQuarantined(InboxRecord note) {
@@ -147,7 +148,7 @@ record NoteResolver(
     long decision = getDecision(note);
     return decision == 0 && note.findRetractedId() == null && note.facts().isSet(Fact.HANDLED)
         ? Verdict.APPLIED
-        : judgeDecision(decision, note.stream());
+        : judgeDecision(decision, note.stream(), note.facts());
   }
 
   /**
@@ -187,7 +188,8 @@ record NoteResolver(
     for (long id : note.facts().listSubjects(Fact.RETRACTED_BY)) {
       StreamId stream = new StreamId(sender, note.facts().getVersion(Fact.RETRACTED_BY, id), 0, 0);
       retractions.add(
-          new Retraction(id, judgeDecision(getDecision(sender, note.messageId(), id), stream)));
+          new Retraction(
+              id, judgeDecision(getDecision(sender, note.messageId(), id), stream, note.facts())));
     }
     return retractions;
   }
@@ -236,9 +238,9 @@ record NoteResolver(
     return isInScope(note, other) && !(OriginLinks.isOnward(note) && OriginLinks.isOnward(other));
   }
 
-  private Verdict judgeDecision(long decision, StreamId stream) {
+  private Verdict judgeDecision(long decision, StreamId stream, Facts facts) {
     if (decision == 0) {
-      return isSuspect(stream) ? Verdict.DISPUTED : Verdict.APPLIED;
+      return isSuspect(stream, facts) ? Verdict.DISPUTED : Verdict.APPLIED;
     }
     return decision % 2 == 1 ? Verdict.APPLIED : Verdict.REJECTED;
   }

@@ -3,9 +3,12 @@ package org.vikela.core.message.inbox;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OtherOwners;
+import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.NoteContent;
 import org.vikela.core.message.api.NoteOrigin;
 import org.vikela.core.message.api.Onward;
@@ -110,22 +113,27 @@ public final class OriginProof {
       return null;
     }
     Member handset = membership.findHandset(sender, incarnation);
+    Predicate<PublicKeys> verifier =
+        keys ->
+            fields.hasField(HEADER_TAG)
+                && Arrays.equals(original.body(), content.body())
+                && original.contentType().equals(content.contentType())
+                && NoteSignature.isSignedBy(
+                    keys,
+                    NoteHeader.read(fields.getSection(HEADER_TAG)),
+                    fields.getBytes(RECEIPT_TAG),
+                    encoded);
+    OtherOwners others = new OtherOwners(membership.getRoster());
+    Member owner = others.findSigner(sender, incarnation, verifier);
     boolean verified =
-        handset != null
-            && fields.hasField(HEADER_TAG)
-            && Arrays.equals(original.body(), content.body())
-            && original.contentType().equals(content.contentType())
-            && membership.verifyHandset(
-                handset,
-                keys ->
-                    NoteSignature.isSignedBy(
-                        keys,
-                        NoteHeader.read(fields.getSection(HEADER_TAG)),
-                        fields.getBytes(RECEIPT_TAG),
-                        encoded));
+        owner != null || (handset != null && membership.verifyHandset(handset, verifier));
     return new NoteOrigin(
-        SenderNames.describeSender(membership, sender, envelope.senderStamp()),
-        membership.getStanding(sender, incarnation),
+        owner != null
+            ? owner
+            : SenderNames.describeSender(membership, sender, envelope.senderStamp()),
+        owner != null
+            ? others.getStanding(owner, incarnation)
+            : membership.getStanding(sender, incarnation),
         envelope.sentWallMillis() == NoteEnvelope.UNKNOWN_TIME ? null : envelope.sentWallMillis(),
         original.author(),
         original.attachments(),

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.cursor.RecencyMaps;
 import org.vikela.core.message.facility.FeedReader;
@@ -44,12 +43,13 @@ final class RecoveredEntries implements FeedReader {
 
   @Override
   public boolean importItem(int facility, byte[] item) {
-    CopiedNote copy = CopiedNote.decode(item);
-    StreamId stream = copy.header().stream();
-    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (sender != null
-        && isNeeded(copy.record())
-        && copy.isAuthentic(facility, membership.getKeys(sender))) {
+    CopiedNote received = CopiedNote.decode(item);
+    StreamId stream = received.header().stream();
+    CopiedNote copy =
+        isNeeded(received.record())
+            ? removeFacts(received).verifySender(membership, facility)
+            : null;
+    if (copy != null) {
       CancelledRanges cancelled = cancellationsById.remove(copy.record().messageId());
       if (cancelled != null) {
         inbox.acceptCancellations(
@@ -58,9 +58,9 @@ final class RecoveredEntries implements FeedReader {
                 .filterByStream(stream)
                 .filterRanges(range -> range.lastSequence() < copy.header().sequence()));
       }
-      inbox.acceptCopy(removeFacts(copy));
+      inbox.acceptCopy(copy);
     }
-    return sender != null;
+    return received.isSenderKnown(membership);
   }
 
   /** A retracted note is needed only if it is a correction, since it marks the earlier versions. */

@@ -72,7 +72,10 @@ public final class Release050Fields {
       marks.writeString(REASON_TAG, facts.getDetail(Fact.SET_ASIDE));
     }
     boolean quarantined = record.note() != null && resolver.isQuarantined(record);
-    boolean cleared = record.note() != null && !quarantined && resolver.isSuspect(record.stream());
+    boolean cleared =
+        record.note() != null
+            && !quarantined
+            && resolver.isSuspect(record.stream(), record.facts());
     long retryCount = facts.getVersion(Fact.RETRIED);
     marks
         .writeNonZero(ACCEPT_COUNT_TAG, retryCount + (cleared ? 1 : 0))

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.NameStamps;
+import org.vikela.core.identity.OtherOwners;
 import org.vikela.core.message.note.Correspondents;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.StreamId;
@@ -51,8 +52,18 @@ public final class SenderNames {
   }
 
   static Member describeSender(Membership membership, InboxRecord record) {
+    Member owner = findOtherOwner(membership, record.stream(), record.facts());
+    if (owner != null) {
+      return owner;
+    }
     long stamp = Math.abs(record.facts().getVersion(Fact.SENDER_ENTRY) - VERSION_LIMIT);
     return describeSender(membership, record.stream().sender(), stamp);
+  }
+
+  /** Returns null unless {@code facts} name one of the {@link OtherOwners} as the sender. */
+  static @Nullable Member findOtherOwner(Membership membership, StreamId stream, Facts facts) {
+    return new OtherOwners(membership.getRoster())
+        .findOwner(stream.sender(), facts.getVersion(Fact.SENDER_OWNER));
   }
 
   /** Returns every result of {@link #describeSender} for the records of {@code sender}. */
@@ -62,6 +73,7 @@ public final class SenderNames {
     for (Member earlier : new NameStamps(membership.getRoster()).listResults(sender)) {
       descriptions.add(rename(present, earlier));
     }
+    descriptions.addAll(new OtherOwners(membership.getRoster()).listOwners(sender));
     return descriptions.stream().distinct().collect(Collectors.toList());
   }
 

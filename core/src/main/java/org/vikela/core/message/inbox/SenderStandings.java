@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OtherOwners;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.message.note.StreamId;
 
@@ -25,7 +26,12 @@ final class SenderStandings {
     membership.addStandingListener(enrolledGenerations::remove);
   }
 
-  Standing getStanding(StreamId stream) {
+  /** {@code facts} are those of a note of {@code stream}. */
+  Standing getStanding(StreamId stream, Facts facts) {
+    Member owner = SenderNames.findOtherOwner(membership, stream, facts);
+    if (owner != null) {
+      return new OtherOwners(membership.getRoster()).getStanding(owner, stream.senderIncarnation());
+    }
     Long generation = Member.getGenerationOf(stream.senderIncarnation());
     if (generation.equals(enrolledGenerations.get(stream.sender()))) {
       return Standing.ENROLLED;
@@ -40,8 +46,8 @@ final class SenderStandings {
   /**
    * Returns whether the handset that wrote {@code stream} is revoked, or may be a forgotten one.
    */
-  boolean isSuspect(StreamId stream) {
-    Standing standing = getStanding(stream);
+  boolean isSuspect(StreamId stream, Facts facts) {
+    Standing standing = getStanding(stream, facts);
     return standing == Standing.REVOKED
         || (standing == Standing.UNVERIFIED
             && membership.getRevokedHandsets().isRevocationMissing(stream.sender()));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.facility.FeedReader;
@@ -179,17 +178,15 @@ public final class SharedEntries implements SharedItems {
 
   @Override
   public boolean importItem(int facility, byte[] item) {
-    CopiedNote copy = CopiedNote.decode(item);
-    StreamId stream = copy.header().stream();
-    Member sender = membership.findHandset(stream.sender(), stream.senderIncarnation());
-    if (sender != null
-        && membership.verifyHandset(sender, keys -> copy.isAuthentic(facility, keys))) {
+    CopiedNote received = CopiedNote.decode(item);
+    CopiedNote copy = received.verifySender(membership, facility);
+    if (copy != null) {
       // Only a note has its sender's signature.
       restoreDetector.requireLatestDisk(copy.header(), copy.record()::isNote);
       inbox.acceptCopy(copy);
       recordReplication(copy.record(), true);
     }
-    return sender != null;
+    return received.isSenderKnown(membership);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.identity.NameStamps;
+import org.vikela.core.identity.OtherOwners;
 import org.vikela.core.identity.Standing;
 import org.vikela.core.kernel.Transaction;
 import org.vikela.core.message.note.Correspondents;
@@ -72,11 +73,20 @@ final class StandingWatcher {
     for (int generation = 0; generation <= lastGeneration; generation++) {
       long incarnation = Member.getFirstIncarnationOf(generation);
       Standing standing = membership.getStanding(sender, incarnation);
-      boolean suspect = resolver.isSuspect(new StreamId(sender, incarnation, 0, 0));
+      boolean suspect = resolver.isSuspect(new StreamId(sender, incarnation, 0, 0), Facts.NONE);
       if (suspect || standing == Standing.REPLACED || standing == Standing.RETIRED) {
         standings
             .writeVarint(generation)
             .writeVarint(suspect ? SUSPECT : standing == Standing.RETIRED ? RETIRED : REPLACED);
+      }
+    }
+    OtherOwners others = new OtherOwners(membership.getRoster());
+    for (Member owner : others.listOwners(sender)) {
+      for (int generation = 0; generation <= owner.generation(); generation++) {
+        if (others.getStanding(owner, Member.getFirstIncarnationOf(generation))
+            == Standing.REVOKED) {
+          standings.writeVarint(OtherOwners.computeCode(owner)).writeVarint(generation);
+        }
       }
     }
     long nameDigest = new NameStamps(membership.getRoster()).computeDigest(sender);

@@ -1,7 +1,9 @@
 package org.vikela.core.message.note;
 
+import java.util.function.Predicate;
 import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
+import org.vikela.core.identity.OtherOwners;
 import org.vikela.core.identity.PublicKeys;
 import org.vikela.core.message.api.AttachmentDescriptor;
 import org.vikela.core.wire.ByteReader;
@@ -33,9 +35,10 @@ public record AttachmentSignature(long senderIncarnation, byte[] signature) {
   /** Returns whether {@code sender} sent the attachment of {@code fragment}. */
   public boolean isValidFor(Membership membership, int sender, Fragment fragment) {
     Member handset = membership.findHandset(sender, senderIncarnation);
-    return handset != null
-        && membership.verifyHandset(
-            handset, keys -> keys.verify(PURPOSE, encodeClaim(fragment), signature));
+    Predicate<PublicKeys> verifier = keys -> keys.verify(PURPOSE, encodeClaim(fragment), signature);
+    return (handset != null && membership.verifyHandset(handset, verifier))
+        || new OtherOwners(membership.getRoster()).findSigner(sender, senderIncarnation, verifier)
+            != null;
   }
 
   /** Leaves out the descriptor's tagged encoding, which a later version may extend. */

@@ -2,6 +2,7 @@ package org.vikela.core.identity;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,32 @@ final class MemberSigner {
 
   /** Repeats the state of {@code device} with {@code handsets}, unless that names none. */
   Member signHandsets(Member device, HandsetStatement handsets) {
-    return signHandsets(device, handsets, null);
+    Member signed = signHandsets(device, handsets, null);
+    revokeAtFormerIndexes(device, handsets.revokedGenerations());
+    return signed;
+  }
+
+  /**
+   * The notes that a handset sent before a move name its former index, which gives their standing.
+   */
+  private void revokeAtFormerIndexes(Member device, Set<Integer> generations) {
+    for (Member former : new IdClaims(roster).listClaims(device.enrolment().deviceId())) {
+      MemberHistory shared = roster.getHistory(former.index());
+      for (MemberHistory claim : shared.splitClaims()) {
+        int generation = claim.getMember().generation();
+        RosterEntry move = roster.findMove(former.index(), claim.getKeyEntry().getKeys());
+        if (move != null
+            && move.getMember().index() == device.index()
+            && generations.contains(generation)
+            && claim.getStanding(generation) != Standing.REVOKED
+            && signer.mayChange(shared.getMember())
+            && signer.mayChange(claim.getMember())) {
+          signHandsets(
+              claim.getMember(),
+              new HandsetStatement(new TreeSet<>(List.of(generation)), new TreeSet<>()));
+        }
+      }
+    }
   }
 
   /** Revokes the handset of {@code voidEnrolment} until a later cut keeps that entry. */

@@ -151,13 +151,14 @@ class SharedIndexTest {
     assertThat(TestApp.readTexts(amina)).isEmpty();
   }
 
-  @Test
-  void revocationAtTheSharedIndexQuarantinesOnlyThatWorkersReferralOnBothMembers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationQuarantinesOnlyThatWorkersEarlierReferralOnBothMembers(boolean knowsTheMove) {
     deliverReferrals();
     repairRoster();
     network.runSessions(hospital, clinic, hospital);
 
-    second.revokeDevice(juma, hospital);
+    (knowsTheMove ? first : second).revokeDevice(juma, hospital);
     network.runSessions(hospital, clinic);
 
     assertThat(new TestInbox(hospital).listKinds())

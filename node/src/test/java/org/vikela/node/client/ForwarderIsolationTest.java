@@ -232,6 +232,8 @@ class ForwarderIsolationTest {
       clinic.waitForValue("/v1/inbox/1", "/set_aside/reason", "HTTP " + status);
     } finally {
       executor.shutdownNow();
+      // An interrupt does not end a long poll.
+      clinic.stopNode();
       await().until(executor::isTerminated);
     }
   }

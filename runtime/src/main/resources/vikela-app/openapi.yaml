@@ -1742,7 +1742,7 @@ components:
         replaces: {type: array, items: {type: string}, description: "The message_ids of all earlier versions that this note replaces, the latest first, and then those that are quarantined or never arrived. It grows if one arrives late, and a tombstone keeps it"}
         instance_id: {type: string, description: "Only in a tombstone: the instanceID of the deleted ODK submission, if it is a UUID"}
         origin_warning: {enum: [disputed, corrected, retracted], description: The facility that sent this note onward has reported that change of the original}
-        missing_correction: {type: string, description: "The message_id of a correction of this note that was held back or is with a colleague, and is not in this inbox"}
+        missing_correction: {type: string, description: "The message_id of a correction of this note that was held back, is with a colleague or was lost in a restore, and is not in this inbox"}
         attachments: {type: array, items: {$ref: "#/components/schemas/Attachment"}}
         attachments_pending: {type: boolean, description: "An attachment is on its way, possibly one that is not listed yet"}
         direction: {enum: [in], description: In a conversation only}

@@ -20,7 +20,7 @@ import org.vikela.core.message.outbox.FacilityOutbox;
 import org.vikela.core.message.outbox.NoteCanceller;
 import org.vikela.core.message.outbox.Outbox;
 import org.vikela.core.message.outbox.OutboxLog;
-import org.vikela.core.message.outbox.RetractedNotes;
+import org.vikela.core.message.outbox.RevisedNotes;
 import org.vikela.core.message.relay.SharedReplies;
 
 /**
@@ -30,7 +30,7 @@ public final class NoteRecalls {
 
   private final OutboxLog log;
   private final FacilityOutbox facilities;
-  private final RetractedNotes retractedNotes;
+  private final RevisedNotes revisedNotes;
   private final NoteCanceller canceller;
   private final SharedReplies sharedReplies;
   private final CancellationRecord cancellations;
@@ -47,7 +47,7 @@ public final class NoteRecalls {
       Function<NoteRequest, OutboxEntry> noteSender) {
     log = outbox.getLog();
     facilities = outbox.getFacilities();
-    retractedNotes = outbox.getRetractedNotes();
+    revisedNotes = outbox.getRevisedNotes();
     canceller = outbox.getCanceller();
     this.sharedReplies = sharedReplies;
     this.cancellations = cancellations;
@@ -116,9 +116,9 @@ public final class NoteRecalls {
     return entry.retractionId() != null && needsRetraction(entry);
   }
 
-  /** See {@link RetractedNotes#findRetractionState}. */
+  /** See {@link RevisedNotes#findRetractionState}. */
   public @Nullable OutboxState findRetractionState(OutboxEntry entry) {
-    return retractedNotes.findRetractionState(entry);
+    return revisedNotes.findRetractionState(entry);
   }
 
   /** Returns the resend of {@code entry}; a cancelled one only if no other has followed it. */
@@ -184,7 +184,7 @@ public final class NoteRecalls {
   }
 
   private void markRetracted(OutboxEntry entry, long retractionId) {
-    retractedNotes.markRetracted(entry, retractionId);
+    revisedNotes.markRetracted(entry, retractionId);
     recallListener.accept(entry.messageId());
   }
 

@@ -123,8 +123,9 @@ public record InboxEntry(
    * @param correctionId the latest note by which its sender has replaced it
    * @param disputedCorrectionId a later correction that is quarantined, and that no person has
    *     accepted or rejected. The note must be shown with a warning.
-   * @param missingCorrectionId a correction of it that a member has held back, and this inbox
-   *     lacks; null if either of those is set. The note must be shown with a warning.
+   * @param missingCorrectionId a correction of it that a member has held back or a restore has
+   *     lost, and this inbox lacks; null if either of those is set. The note must be shown with a
+   *     warning.
    * @param rejected whether a person has rejected this quarantined note
    */
   public record Message(

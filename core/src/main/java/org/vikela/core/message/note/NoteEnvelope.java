@@ -104,15 +104,15 @@ public record NoteEnvelope(
         .toByteArray();
   }
 
-  /** Returns the envelope of a status that only has the {@code ids} of retracted notes. */
-  public static byte[] encodeRestatement(byte[] ids) {
+  /** Returns the envelope of a status that only has encoded {@link Revision}s. */
+  public static byte[] encodeRestatement(byte[] revisions) {
     byte[] envelope = new NoteEnvelope(null, UNKNOWN_TIME, null, null).encode();
     return new FieldWriter(new ByteWriter().writeRaw(envelope))
-        .writeBytes(RESTATEMENT_TAG, ids)
+        .writeBytes(RESTATEMENT_TAG, revisions)
         .toByteArray();
   }
 
-  /** Returns the ids in a result of {@link #encodeRestatement}. */
+  /** Returns the revisions in a result of {@link #encodeRestatement}. */
   public static ByteReader readRestatement(byte[] envelope) {
     return readStatusFields(envelope).getSection(RESTATEMENT_TAG);
   }

@@ -59,7 +59,7 @@ public final class Outbox {
   private final NoteResealer resealer;
   private final FacilityOutbox facilities;
   private final StatusSupport statusSupport;
-  private final RetractedNotes retractedNotes;
+  private final RevisedNotes revisedNotes;
 
   public Outbox(
       Kernel kernel,
@@ -85,7 +85,7 @@ public final class Outbox {
     facilities =
         new FacilityOutbox(
             transaction, membership, incarnations, buffer, log, pending, sentAttachments);
-    retractedNotes = new RetractedNotes(transaction, log, facilities);
+    revisedNotes = new RevisedNotes(transaction, log, facilities);
     pending.setExpiryListener(
         new ExpiryNotices(kernel, membership, buffer, facilities, cipher)::announceExpiries);
     resealer =
@@ -115,8 +115,8 @@ public final class Outbox {
     return statusSupport;
   }
 
-  public RetractedNotes getRetractedNotes() {
-    return retractedNotes;
+  public RevisedNotes getRevisedNotes() {
+    return revisedNotes;
   }
 
   public FacilityOutbox getFacilities() {
@@ -319,7 +319,7 @@ public final class Outbox {
     SentNote note = log.append(request, sealed, envelope);
     pending.addCopy(sealed, nowMicros, request.priority().getCopyLimit(kernel.getSettings()));
     attachmentSender.sendAttachments(note, completed.attachments());
-    return log.toEntry(note);
+    return revisedNotes.recordCorrection(log.toEntry(note), completed.correctedIds());
   }
 
   /** A retraction goes where its note went, whatever alias that address has had since. */

@@ -27,7 +27,7 @@ import org.vikela.core.message.inbox.SharedEntries;
 import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.outbox.Outbox;
-import org.vikela.core.message.status.RetractionRestater;
+import org.vikela.core.message.status.RevisionRestater;
 import org.vikela.core.message.status.StatusReceiver;
 import org.vikela.core.message.status.StatusSender;
 
@@ -150,7 +150,7 @@ public record Relay(
                 ::eraseCopies);
     notices.addFenceListener(statusSender::resendStatuses);
     notices.addFenceListener(
-        new RetractionRestater(kernel, membership, incarnations, outbox)::onDeviceChanged);
+        new RevisionRestater(kernel, membership, incarnations, outbox)::onDeviceChanged);
     if (kernel.isFencedAtBoot()) {
       requestAttachments(inbox.getLog()::hasNote);
     }

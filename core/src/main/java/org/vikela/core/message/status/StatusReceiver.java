@@ -2,7 +2,6 @@ package org.vikela.core.message.status;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,7 +16,7 @@ import org.vikela.core.message.inbox.Fact;
 import org.vikela.core.message.inbox.Facts;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.inbox.OnwardFacts;
-import org.vikela.core.message.inbox.RestatedRetractions;
+import org.vikela.core.message.inbox.RestatedRevisions;
 import org.vikela.core.message.inbox.StatusFacts;
 import org.vikela.core.message.note.Holder;
 import org.vikela.core.message.note.MessageTables;
@@ -25,6 +24,7 @@ import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.Revision;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.TieredTable;
 import org.vikela.core.message.outbox.Outbox;
@@ -138,19 +138,16 @@ public final class StatusReceiver {
     return result;
   }
 
-  /** Applies what {@link RetractionRestater} has sealed. It concerns only its sender's notes. */
+  /** Applies what {@link RevisionRestater} has sealed. It concerns only its sender's notes. */
   private Result receiveRestatement(
       NoteHeader header, NoteCipher.Plaintext plaintext, Consumer<byte[]> receiptConsumer) {
-    Map<Long, Long> retractionIdsByNote;
+    List<Revision> revisions;
     try {
-      retractionIdsByNote =
-          RetractionRestater.readIds(NoteEnvelope.readRestatement(plaintext.encoded()));
+      revisions = Revision.readAll(NoteEnvelope.readRestatement(plaintext.encoded()));
     } catch (MalformedDataException e) {
       return Result.UNUSABLE;
     }
-    retractionIdsByNote.forEach(
-        (noteId, retractionId) ->
-            new RestatedRetractions(inbox).markRetracted(header.stream(), noteId, retractionId));
+    revisions.forEach(revision -> new RestatedRevisions(inbox).markNote(header.stream(), revision));
     receiptConsumer.accept(plaintext.receipt());
     return Result.CONFIRMED;
   }

@@ -1,10 +1,9 @@
 package org.vikela.core.message.status;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,25 +17,27 @@ import org.vikela.core.message.incarnation.Incarnations;
 import org.vikela.core.message.note.NoteCipher;
 import org.vikela.core.message.note.NoteEnvelope;
 import org.vikela.core.message.note.ReceiptHash;
+import org.vikela.core.message.note.Revision;
 import org.vikela.core.message.note.SealedNote;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.message.outbox.Outbox;
-import org.vikela.core.message.outbox.RetractedNotes;
+import org.vikela.core.message.outbox.RevisedNotes;
 import org.vikela.core.platform.Table;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
 
 /**
- * Tells a destination again which notes are retracted, once it may have lost their retractions. A
- * <i>restatement</i> travels as a status, and marks those notes with no entry of its own, so it
- * repeats nothing at a disk that has kept them (journal/bugs/restore-loses-retraction.md).
+ * Tells a destination again which notes are retracted or corrected, once it may have lost the notes
+ * that said so. A <i>restatement</i> travels as a status, and marks those notes with no entry of
+ * its own, so it repeats nothing at a disk that has kept them
+ * (journal/bugs/restore-loses-retraction.md).
  */
-public final class RetractionRestater {
-  private static final int MAX_IDS_PER_RESTATEMENT = 512;
+public final class RevisionRestater {
+  private static final int MAX_REVISION_COUNT = 512;
   private static final long FULL_DISK_RETRY_MICROS = Micros.HOUR;
 
   /** A key is a sealed id, and a row its {@link Restatement}. */
-  private static final Table TABLE = new Table(1067, "restated_retractions");
+  private static final Table TABLE = new Table(1067, "restated_revisions");
 
   /**
    * What was sealed for one disk.
@@ -49,7 +50,7 @@ public final class RetractionRestater {
       long incarnation,
       long dueMicros,
       int remainingCount,
-      Map<Long, Long> retractionIdsByNote) {
+      List<Revision> revisions) {
     static Restatement decode(byte[] row) {
       ByteReader reader = new ByteReader(row);
       return new Restatement(
@@ -58,13 +59,13 @@ public final class RetractionRestater {
           reader.readVarint(),
           reader.readVarint(),
           reader.readBounded(StatusRepeater.MAX_REPEAT_COUNT),
-          readIds(reader));
+          Revision.readAll(reader));
     }
 
     byte[] encode() {
       ByteWriter row = hash.write(new ByteWriter()).writeVarint(recipient).writeVarint(incarnation);
       row.writeVarint(dueMicros).writeVarint(remainingCount);
-      return row.writeRaw(encodeIds(retractionIdsByNote)).toByteArray();
+      return row.writeRaw(Revision.encodeAll(revisions)).toByteArray();
     }
 
     byte[] encodeKey() {
@@ -76,64 +77,50 @@ public final class RetractionRestater {
   private final Membership membership;
   private final Incarnations incarnations;
   private final Outbox outbox;
-  private final RetractedNotes retracted;
+  private final RevisedNotes revised;
   private final NoteCipher cipher;
   private final Timers.Timer checkTimer;
   private final Timers.Timer repeatTimer;
   private final Map<Long, Restatement> restatementsById = new TreeMap<>();
   private final Set<Integer> changedDestinations = new TreeSet<>();
 
-  public RetractionRestater(
+  public RevisionRestater(
       Kernel kernel, Membership membership, Incarnations incarnations, Outbox outbox) {
     this.kernel = kernel;
     this.membership = membership;
     this.incarnations = incarnations;
     this.outbox = outbox;
-    retracted = outbox.getRetractedNotes();
+    revised = outbox.getRevisedNotes();
     cipher = new NoteCipher(kernel, membership);
     checkTimer = kernel.getTimers().createTimer(this::checkDestinations);
     repeatTimer = kernel.getTimers().createTimer(this::repeatExpired);
     kernel.getTransaction().getCommitted().scan(TABLE, (key, row) -> loadRow(row));
     scheduleRepeat();
-    retracted.getDestinations().forEach(this::scheduleCheck);
+    revised.getDestinations().forEach(this::scheduleCheck);
     membership.addListener(member -> onDeviceChanged(member.index()));
     outbox.getStatusSupport().addReceiptListener((hash, holder) -> recordReceipt(hash));
     outbox.getLog().addStateListener((messageId, state) -> onStateChanged(messageId));
   }
 
-  /** Returns the ids of the retractions in the rest of {@code reader}, by their notes' ids. */
-  static Map<Long, Long> readIds(ByteReader reader) {
-    Map<Long, Long> retractionIdsByNote = new TreeMap<>();
-    while (reader.hasRemaining()) {
-      retractionIdsByNote.put(reader.readLong(), reader.readLong());
-    }
-    return retractionIdsByNote;
-  }
-
-  private static byte[] encodeIds(Map<Long, Long> retractionIdsByNote) {
-    ByteWriter writer = new ByteWriter();
-    retractionIdsByNote.forEach((noteId, id) -> writer.writeLong(noteId).writeLong(id));
-    return writer.toByteArray();
-  }
-
   /** Call this when a fence or a roster entry of {@code index} becomes known. */
   public void onDeviceChanged(int index) {
-    if (!retracted.getDestinations().isEmpty()) {
+    if (!revised.getDestinations().isEmpty()) {
       scheduleCheck(index);
       membership.listFacilities(index).forEach(facility -> scheduleCheck(facility.index()));
     }
   }
 
-  /** A retraction's receipt can arrive after the news that its holder is lost. */
+  /** A revision's receipt can arrive after the news that its holder is lost. */
   private void onStateChanged(long messageId) {
-    if (!retracted.getDestinations().isEmpty() && outbox.getLog().isRetraction(messageId)) {
-      scheduleCheck(
-          Objects.requireNonNull(outbox.getLog().findEntry(messageId)).destination().index());
+    OutboxEntry entry =
+        revised.getDestinations().isEmpty() ? null : outbox.getLog().findEntry(messageId);
+    if (entry != null && revised.isRevising(entry)) {
+      scheduleCheck(entry.destination().index());
     }
   }
 
   private void scheduleCheck(int destination) {
-    if (retracted.getDestinations().contains(destination)) {
+    if (revised.getDestinations().contains(destination)) {
       changedDestinations.add(destination);
       checkTimer.scheduleAfter(0);
     }
@@ -145,41 +132,35 @@ public final class RetractionRestater {
       return;
     }
     for (int destination : changedDestinations) {
-      List<OutboxEntry> entries = retracted.listWithLostRetraction(destination);
-      if (!entries.isEmpty()) {
-        membership.listRecipients(destination).forEach(index -> restateRetractions(entries, index));
+      List<Revision> lost = revised.listLostRevisions(destination);
+      if (!lost.isEmpty()) {
+        membership.listRecipients(destination).forEach(index -> restateRevisions(lost, index));
       }
     }
     changedDestinations.clear();
     scheduleRepeat();
   }
 
-  /** Seals those of {@code entries} that the present disk of {@code recipient} was not sent. */
-  private void restateRetractions(List<OutboxEntry> entries, int recipient) {
-    Map<Long, Long> unsent = new TreeMap<>();
-    entries.forEach(
-        entry -> unsent.put(entry.messageId(), Objects.requireNonNull(entry.retractionId())));
+  /** Seals those of {@code lost} that the present disk of {@code recipient} was not sent. */
+  private void restateRevisions(List<Revision> lost, int recipient) {
+    Set<Revision> sent = new HashSet<>();
     for (Restatement earlier : new ArrayList<>(restatementsById.values())) {
       if (earlier.recipient == recipient && isForPresentDisk(earlier)) {
-        unsent.keySet().removeAll(earlier.retractionIdsByNote.keySet());
+        sent.addAll(earlier.revisions);
       } else if (earlier.recipient == recipient) {
         deleteRestatement(earlier);
       }
     }
-    Map<Long, Long> batch = new HashMap<>();
-    for (Map.Entry<Long, Long> ids : unsent.entrySet()) {
-      batch.put(ids.getKey(), ids.getValue());
-      if (batch.size() == MAX_IDS_PER_RESTATEMENT) {
-        sealRestatement(recipient, batch, StatusRepeater.MAX_REPEAT_COUNT);
-        batch.clear();
-      }
-    }
-    if (!batch.isEmpty()) {
-      sealRestatement(recipient, batch, StatusRepeater.MAX_REPEAT_COUNT);
+    List<Revision> unsent = new ArrayList<>(lost);
+    unsent.removeAll(sent);
+    for (int start = 0; start < unsent.size(); start += MAX_REVISION_COUNT) {
+      int end = Math.min(unsent.size(), start + MAX_REVISION_COUNT);
+      sealRestatement(
+          recipient, new ArrayList<>(unsent.subList(start, end)), StatusRepeater.MAX_REPEAT_COUNT);
     }
   }
 
-  private void sealRestatement(int index, Map<Long, Long> ids, int remainingCount) {
+  private void sealRestatement(int index, List<Revision> revisions, int remainingCount) {
     Member recipient = membership.findMember(index);
     int selfIndex = membership.getSelf().index();
     if (recipient == null || index == selfIndex) {
@@ -190,16 +171,15 @@ public final class RetractionRestater {
     if (incarnations.findUndeliverableReason(stream) != null) {
       return;
     }
-    Map<Long, Long> sorted = new TreeMap<>(ids);
     SealedNote sealed =
         cipher.sealAlone(
             StatusSender.createHeader(stream),
             recipient,
-            NoteEnvelope.encodeRestatement(encodeIds(sorted)));
+            NoteEnvelope.encodeRestatement(Revision.encodeAll(revisions)));
     outbox.getStatusSupport().replaceCopy(null, sealed);
     long dueMicros = kernel.getClock().getAgeMicros() + StatusSender.TTL_MICROS;
     saveRestatement(
-        new Restatement(sealed.hash(), index, incarnation, dueMicros, remainingCount, sorted));
+        new Restatement(sealed.hash(), index, incarnation, dueMicros, remainingCount, revisions));
   }
 
   private void repeatExpired() {
@@ -210,7 +190,7 @@ public final class RetractionRestater {
     for (Restatement sent : new ArrayList<>(restatementsById.values())) {
       if (sent.remainingCount > 0 && sent.dueMicros <= kernel.getClock().getAgeMicros()) {
         deleteRestatement(sent);
-        sealRestatement(sent.recipient, sent.retractionIdsByNote, sent.remainingCount - 1);
+        sealRestatement(sent.recipient, sent.revisions, sent.remainingCount - 1);
       }
     }
     scheduleRepeat();
@@ -228,7 +208,7 @@ public final class RetractionRestater {
     Restatement sent = restatementsById.get(hash.messageId());
     if (sent != null && sent.hash.equals(hash) && sent.remainingCount > 0) {
       saveRestatement(
-          new Restatement(hash, sent.recipient, sent.incarnation, 0, 0, sent.retractionIdsByNote));
+          new Restatement(hash, sent.recipient, sent.incarnation, 0, 0, sent.revisions));
     }
   }
 

@@ -16,4 +16,5 @@ Saving a new retraction was rejected on paper: after a fence every retraction is
 
 **Cost.** Nothing is sent without a loss. After one, each sender with revisions in doubt sends each recipient one status, with 17 bytes for each. Two new tables.
 
-**Tests.** `LostRevisionTest`.
+**Tests.** `LostRevisionTest`. The burn test of personal notes required that no copy exists after five days, since it had no statuses, which live for seven.
+Seed 82 failed that. It now allows only unexpired statuses then, and no copy once their repeats have ended, as the facility's test does.

@@ -10,7 +10,8 @@
 A member who is named and lacks that note, or is named with a higher incarnation, fences herself, also if a colleague gave her the header. Her notice then warns every sender.
 
 The last note alone is not enough. A note that was sealed before the lost one's receipt returned can reach the restored disk, and its receipt would replace the evidence.
-So the sender also keeps one earlier note that the later receipt does not cover, until that member receipts a header that states it.
+So the sender also keeps one earlier note until that member receipts a header that states it.
+Dropping it once a later receipt covered it failed 6 of 600 seeds.
 
 | Option | Verdict |
 | --- | --- |

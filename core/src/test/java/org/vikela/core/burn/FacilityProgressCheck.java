@@ -19,7 +19,6 @@ import org.vikela.core.message.api.OutboxState;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.inbox.Inbox;
-import org.vikela.core.message.status.StatusSender;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestDevice;
 
@@ -173,18 +172,7 @@ record FacilityProgressCheck(
     world.network.runFor(3 * Micros.DAY);
     verifyNoCopies(StatusWorkload::isUnexpiredStatus);
 
-    if (world.network.getDevices().stream()
-        .anyMatch(device -> !MessageInspector.listCopies(device.getStore()).isEmpty())) {
-      world.countEvent("status repeated");
-      // Pausing the devices for most of each lifetime saves the steps of four idle weeks.
-      for (long count = 0;
-          count < StatusSender.MAX_TRAVEL_MICROS / StatusSender.TTL_MICROS;
-          count++) {
-        world.network.getDevices().forEach(device -> device.setPaused(true));
-        world.network.runFor(StatusSender.TTL_MICROS - FacilityChecker.CLEANUP_MICROS);
-        world.network.getDevices().forEach(device -> device.setPaused(false));
-        world.network.runFor(FacilityChecker.CLEANUP_MICROS);
-      }
+    if (StatusWorkload.runUntilRepeatsEnd(world)) {
       verifyNoCopies((device, copy) -> false);
     }
   }

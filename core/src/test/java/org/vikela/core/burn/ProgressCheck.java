@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.vikela.core.Internals;
 import org.vikela.core.burn.FileWorkload.Title;
 import org.vikela.core.file.model.AssignedItem;
@@ -153,7 +154,17 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
         .filter(this::isBetweenEnrolled)
         .forEach(attachments::verifyArrival);
     world.network.runFor(SETTLE_MICROS);
-    world.network.getDevices().forEach(this::verifyNothingPending);
+    // Only a status, such as a restatement, has a longer lifetime than the workload's notes.
+    world
+        .network
+        .getDevices()
+        .forEach(
+            device ->
+                verifyNothingPending(
+                    device, copy -> StatusWorkload.isUnexpiredStatus(device, copy)));
+    if (StatusWorkload.runUntilRepeatsEnd(world)) {
+      world.network.getDevices().forEach(device -> verifyNothingPending(device, copy -> false));
+    }
     meetAllPairs();
     for (Submission note : live) {
       world.assertTrue(
@@ -259,9 +270,10 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
                 .anyMatch(change -> change.suspended() && change.label().equals(item.label())));
   }
 
-  private void verifyNothingPending(TestDevice device) {
+  private void verifyNothingPending(TestDevice device, Predicate<StoredCopy> isUnexpired) {
     List<StoredCopy> copies = MessageInspector.listCopies(device.getStore());
-    world.assertTrue(copies.isEmpty(), "copies outlived every expiry", device, copies);
+    world.assertTrue(
+        copies.stream().allMatch(isUnexpired), "copies outlived every expiry", device, copies);
     for (FileInfo info : device.read(services -> services.files().listFiles())) {
       world.assertTrue(
           info.requestState() != RequestState.OPEN, "a request has no outcome", device, info);

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.vikela.core.Internals;
 import org.vikela.core.Services;
 import org.vikela.core.identity.Member;
+import org.vikela.core.message.MessageInspector;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteStatus;
 import org.vikela.core.message.api.OutboxEntry;
@@ -20,6 +21,7 @@ import org.vikela.core.message.api.ReferralState;
 import org.vikela.core.message.api.StatusRequest;
 import org.vikela.core.message.api.StoredCopy;
 import org.vikela.core.message.buffer.CopyBuffer;
+import org.vikela.core.message.status.StatusSender;
 import org.vikela.core.platform.WriteBatch;
 import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
@@ -269,5 +271,24 @@ final class StatusWorkload implements NetworkObserver {
                 .collect(
                     Collectors.toMap(
                         OutboxEntry::messageId, services.messages().getStatuses()::getStatus)));
+  }
+
+  /** Lets every status and its repeats expire. Does nothing and returns false if no copy exists. */
+  static boolean runUntilRepeatsEnd(World world) {
+    if (world.network.getDevices().stream()
+        .allMatch(device -> MessageInspector.listCopies(device.getStore()).isEmpty())) {
+      return false;
+    }
+    world.countEvent("status repeated");
+    // Pausing the devices for most of each lifetime saves the steps of four idle weeks.
+    for (long count = 0;
+        count < StatusSender.MAX_TRAVEL_MICROS / StatusSender.TTL_MICROS;
+        count++) {
+      world.network.getDevices().forEach(device -> device.setPaused(true));
+      world.network.runFor(StatusSender.TTL_MICROS - FacilityChecker.CLEANUP_MICROS);
+      world.network.getDevices().forEach(device -> device.setPaused(false));
+      world.network.runFor(FacilityChecker.CLEANUP_MICROS);
+    }
+    return true;
   }
 }

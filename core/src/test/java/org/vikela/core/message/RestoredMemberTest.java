@@ -15,6 +15,8 @@ import org.vikela.core.Internals;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.OutboxState;
+import org.vikela.core.message.api.Priority;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestDevice;
@@ -22,7 +24,10 @@ import org.vikela.core.testing.TestDevice;
 /** A member who is restored with her counter, and has no witness, learns that from headers. */
 class RestoredMemberTest extends FacilityFixture {
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("restored_member.seed_count", 20));
+    // In the listed seeds, the restored disk gets only the later of two lost notes again.
+    return LongStream.concat(
+        LongStream.of(57, 303, 336, 349, 400, 470),
+        LongStream.range(0, Long.getLong("restored_member.seed_count", 20)));
   }
 
   /** The members never meet. Only restores that lose a delivered note may cause a fence. */
@@ -93,6 +98,34 @@ class RestoredMemberTest extends FacilityFixture {
 
     assertThat(isFenced(dayNurse)).isTrue();
     assertThat(hasNote(dayNurse, lostId) || isWarned(lostId)).isTrue();
+  }
+
+  /** The sender keeps the first and the last of three positions that no header has stated. */
+  @Test
+  @ExpectedToFail(message = "warning of the middle note")
+  void lostNoteBetweenAKeptAndARedeliveredOneWarns() {
+    sendNote("kept");
+    network.runSessions(worker, carrier, dayNurse);
+    Runnable restorer = NoteFixture.backUpWithCounter(dayNurse);
+    long lostId = sendNote(worker, "lost", Priority.ROUTINE, Micros.HOUR);
+    sendNote("delivered again");
+    network.runSessions(worker, secondCarrier, dayNurse, carrier, worker, secondCarrier);
+    assertThat(TestApp.getState(worker, lostId)).isEqualTo(OutboxState.DELIVERED);
+    restorer.run();
+    wipeDevice(carrier);
+    wipeDevice(secondCarrier);
+    removeMember(nightNurse, worker, dayNurse, carrier);
+    network.runFor(Micros.DAY);
+    carryWithoutWitness(dayNurse);
+
+    for (int count = 0; count < 4; count++) {
+      sendNote("next");
+      carryWithoutWitness(dayNurse);
+    }
+
+    assertThat(hasNote(dayNurse, lostId) || isWarned(lostId))
+        .as("warning of the middle note")
+        .isTrue();
   }
 
   @ParameterizedTest

@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Transaction;
-import org.vikela.core.message.note.Coverage;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.HeldPosition;
 import org.vikela.core.message.note.Holder;
@@ -17,7 +16,6 @@ import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptedPosition;
-import org.vikela.core.message.note.SequenceRanges;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -36,7 +34,7 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
   /**
    * What one disk has had.
    *
-   * @param unverified a note before {@code latest} that the disk may have lost before it got that
+   * @param unverified a note before {@code latest} that no header which the disk has had states
    */
   private record Claim(
       Holder disk, ReceiptedPosition latest, @Nullable ReceiptedPosition unverified) {}
@@ -54,10 +52,6 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
       boolean wasCovered) {
     Map<Integer, Claim> claims = readClaims();
     ReceiptedPosition added = new ReceiptedPosition(header.getSource(), header.sequence());
-    SequenceRanges covered = new SequenceRanges();
-    Coverage.decodeAll(holding.coverage()).stream()
-        .filter(coverage -> coverage.anchor() == null)
-        .forEach(coverage -> coverage.addHeldSequences(header.sequence(), covered));
     for (Holder holder : Arrays.asList(holding.holder(), holding.colleague())) {
       if (holder == null) {
         continue;
@@ -73,17 +67,12 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
         if (known.unverified != null) {
           open.add(known.unverified);
         }
-        // A colleague states no coverage, and the issuer is a witness of her disk.
+        // The issuer is a witness of a colleague's disk.
         if (isIssuer && (isLatest || !wasCovered)) {
           open.add(isLatest ? known.latest : added);
         }
-        open.removeIf(
-            position ->
-                (isIssuer
-                        && !position.equals(added)
-                        && position.source().stream().equals(header.stream())
-                        && covered.containsSequence(position.sequence()))
-                    || statedReader.get().contains(new HeldPosition(disk, position)));
+        // Coverage does not suffice: a restore can lose both notes, and only the later one return.
+        open.removeIf(position -> statedReader.get().contains(new HeldPosition(disk, position)));
         claims.put(
             disk.deviceIndex(),
             new Claim(disk, isLatest ? added : known.latest, open.isEmpty() ? null : open.get(0)));

@@ -10,8 +10,8 @@
 A member who is named and lacks that note, or is named with a higher incarnation, fences herself, also if a colleague gave her the header. Her notice then warns every sender.
 
 The last note alone is not enough. A note that was sealed before the lost one's receipt returned can reach the restored disk, and its receipt would replace the evidence.
-So the sender also keeps one earlier note until that member receipts a header that states it.
-Dropping it once a later receipt covered it failed 6 of 600 seeds.
+So the sender also keeps up to three earlier notes, each until that member receipts a header that states it.
+Keeping one, and dropping it once a later receipt covered it, failed 6 of 600 seeds; keeping it anyway failed 1 of 200. Those seven and 70 others now pass.
 
 | Option | Verdict |
 | --- | --- |
@@ -20,8 +20,9 @@ Dropping it once a later receipt covered it failed 6 of 600 seeds.
 | The sender compares coverages, and only warns | Coverage cannot tell a lost note from one whose photo is late, and other senders stay unwarned. |
 | **The holder's index, incarnation and position** | Exact. A holder is unsigned, so a carrier that lies can cause a fence, as it can already drop the copies. |
 
-**What stays.** The loss is found only once a sender of a lost note writes to the facility again.
+**What stays.** The loss is found only once a sender of a lost note writes to the facility again. With only four positions for each member, a lost note
+in a longer batch can be missed if a later one is delivered again; `RestoredMemberTest` has that as a known issue.
 
 **Cost.** By the encoding, 5 to 7 bytes for each of at most two members in a header, and about 8 more for a note from before the sender's last start. Receipts are unchanged. Earlier releases skip the field.
 
-**Tests.** `RestoredMemberTest`, of whose 23 cases 11 fail without the field, and `SurvivingHolderTest`.
+**Tests.** `RestoredMemberTest`, of whose first 23 cases 11 fail without the field, and `SurvivingHolderTest`.

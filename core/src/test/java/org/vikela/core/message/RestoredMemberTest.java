@@ -24,9 +24,9 @@ import org.vikela.core.testing.TestDevice;
 /** A member who is restored with her counter, and has no witness, learns that from headers. */
 class RestoredMemberTest extends FacilityFixture {
   static LongStream listSeeds() {
-    // In the listed seeds, the restored disk gets only the later of two lost notes again.
+    // In the listed seeds, the sender needs several unverified positions of one member.
     return LongStream.concat(
-        LongStream.of(57, 303, 336, 349, 400, 470),
+        LongStream.of(56, 57, 303, 336, 349, 400, 470),
         LongStream.range(0, Long.getLong("restored_member.seed_count", 20)));
   }
 
@@ -100,11 +100,22 @@ class RestoredMemberTest extends FacilityFixture {
     assertThat(hasNote(dayNurse, lostId) || isWarned(lostId)).isTrue();
   }
 
-  /** The sender keeps the first and the last of three positions that no header has stated. */
+  @Test
+  void lostNoteBetweenAKeptAndARedeliveredOneWarns() {
+    verifyWarningOfMiddleNote(1);
+  }
+
+  /** The sender keeps the first three and the last of the positions that no header has stated. */
   @Test
   @ExpectedToFail(message = "warning of the middle note")
-  void lostNoteBetweenAKeptAndARedeliveredOneWarns() {
-    sendNote("kept");
+  void lostNoteInALongBatchWarns() {
+    verifyWarningOfMiddleNote(4);
+  }
+
+  private void verifyWarningOfMiddleNote(int keptCount) {
+    for (int count = 0; count < keptCount; count++) {
+      sendNote("kept");
+    }
     network.runSessions(worker, carrier, dayNurse);
     Runnable restorer = NoteFixture.backUpWithCounter(dayNurse);
     long lostId = sendNote(worker, "lost", Priority.ROUTINE, Micros.HOUR);

@@ -2,13 +2,14 @@ package org.vikela.core.message.outbox;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.kernel.Transaction;
+import org.vikela.core.message.note.Coverage;
 import org.vikela.core.message.note.EpochStream;
 import org.vikela.core.message.note.HeldPosition;
 import org.vikela.core.message.note.Holder;
@@ -16,6 +17,7 @@ import org.vikela.core.message.note.Holding;
 import org.vikela.core.message.note.MessageTables;
 import org.vikela.core.message.note.NoteHeader;
 import org.vikela.core.message.note.ReceiptedPosition;
+import org.vikela.core.message.note.SequenceRanges;
 import org.vikela.core.message.note.StreamId;
 import org.vikela.core.wire.ByteReader;
 import org.vikela.core.wire.ByteWriter;
@@ -31,13 +33,14 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
   /** Consecutive headers state further positions in turn. */
   private static final int MAX_COUNT_PER_HEADER = 2;
 
+  private static final int MAX_UNVERIFIED_COUNT = 3;
+
   /**
    * What one disk has had.
    *
-   * @param unverified a note before {@code latest} that no header which the disk has had states
+   * @param unverified notes before {@code latest} that no header which the disk has had states
    */
-  private record Claim(
-      Holder disk, ReceiptedPosition latest, @Nullable ReceiptedPosition unverified) {}
+  private record Claim(Holder disk, ReceiptedPosition latest, List<ReceiptedPosition> unverified) {}
 
   /**
    * Records the first or second receipt of the note with {@code header}.
@@ -52,6 +55,10 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
       boolean wasCovered) {
     Map<Integer, Claim> claims = readClaims();
     ReceiptedPosition added = new ReceiptedPosition(header.getSource(), header.sequence());
+    SequenceRanges covered = new SequenceRanges();
+    Coverage.decodeAll(holding.coverage()).stream()
+        .filter(coverage -> coverage.anchor() == null)
+        .forEach(coverage -> coverage.addHeldSequences(header.sequence(), covered));
     for (Holder holder : Arrays.asList(holding.holder(), holding.colleague())) {
       if (holder == null) {
         continue;
@@ -60,22 +67,28 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
       boolean isIssuer = holder.equals(holding.holder());
       Claim known = claims.get(disk.deviceIndex());
       if (known == null || known.disk.incarnation() < disk.incarnation()) {
-        claims.put(disk.deviceIndex(), new Claim(disk, added, null));
+        claims.put(disk.deviceIndex(), new Claim(disk, added, List.of()));
       } else if (known.disk.equals(disk) && !known.latest.equals(added)) {
         boolean isLatest = added.getOrder().isAfter(known.latest.getOrder());
-        List<ReceiptedPosition> open = new ArrayList<>();
-        if (known.unverified != null) {
-          open.add(known.unverified);
-        }
+        List<ReceiptedPosition> open = new ArrayList<>(known.unverified);
         // The issuer is a witness of a colleague's disk.
-        if (isIssuer && (isLatest || !wasCovered)) {
+        if (isIssuer && (isLatest || (!wasCovered && !open.contains(added)))) {
           open.add(isLatest ? known.latest : added);
         }
         // Coverage does not suffice: a restore can lose both notes, and only the later one return.
         open.removeIf(position -> statedReader.get().contains(new HeldPosition(disk, position)));
+        // One that this receipt does not cover is the likelier loss.
+        open.sort(
+            Comparator.comparing(
+                position ->
+                    position.source().stream().equals(header.stream())
+                        && covered.containsSequence(position.sequence())));
         claims.put(
             disk.deviceIndex(),
-            new Claim(disk, isLatest ? added : known.latest, open.isEmpty() ? null : open.get(0)));
+            new Claim(
+                disk,
+                isLatest ? added : known.latest,
+                open.subList(0, Math.min(open.size(), MAX_UNVERIFIED_COUNT))));
       }
     }
     saveClaims(claims);
@@ -84,9 +97,7 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
   NoteHeader addToHeader(NoteHeader header) {
     List<HeldPosition> positions = new ArrayList<>();
     for (Claim claim : readClaims().values()) {
-      if (claim.unverified != null) {
-        positions.add(new HeldPosition(claim.disk, claim.unverified));
-      }
+      claim.unverified.forEach(position -> positions.add(new HeldPosition(claim.disk, position)));
       positions.add(new HeldPosition(claim.disk, claim.latest));
     }
     NoteHeader result = header;
@@ -104,7 +115,10 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
         reader.hasRemaining(); ) {
       Holder disk = Holder.readDisk(reader);
       ReceiptedPosition latest = readPosition(reader);
-      Claim claim = new Claim(disk, latest, reader.readByte() == 0 ? null : readPosition(reader));
+      Claim claim = new Claim(disk, latest, new ArrayList<>());
+      for (int count = reader.readByte(); count > 0; count--) {
+        claim.unverified.add(readPosition(reader));
+      }
       if (isOtherMember(disk)) {
         claims.put(disk.deviceIndex(), claim);
       }
@@ -117,10 +131,8 @@ record HeldPositions(Transaction transaction, Membership membership, int facilit
     for (Claim claim : claims.values()) {
       if (isOtherMember(claim.disk)) {
         writePosition(claim.disk.writeDisk(row), claim.latest);
-        row.writeByte(claim.unverified == null ? 0 : 1);
-        if (claim.unverified != null) {
-          writePosition(row, claim.unverified);
-        }
+        row.writeByte(claim.unverified.size());
+        claim.unverified.forEach(position -> writePosition(row, position));
       }
     }
     byte[] encoded = row.toByteArray();

@@ -9,14 +9,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.vikela.core.kernel.Micros;
-import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.Frame;
@@ -48,6 +46,7 @@ class ScarceContactTest implements NetworkObserver {
   private final TestDevice absentDevice = network.getDevice(3);
   private final List<TestDevice> senders = network.getDevices().subList(4, 4 + SENDER_COUNT);
   private final Map<TestDevice, Long> sentBytesByDevice = new HashMap<>();
+  private final Map<Long, Integer> peerBytesByMicros = new HashMap<>();
   private final List<Long> relayedIds = new ArrayList<>();
   private final SplittableRandom bodyRandom = new SplittableRandom(1);
 
@@ -87,7 +86,7 @@ class ScarceContactTest implements NetworkObserver {
     runContact(5, peer);
 
     assertThat(countUrgentNotes(peer)).isLessThan(SENDER_COUNT / 2);
-    assertThat(listSenderIndexes(peer))
+    assertThat(listUrgentSenders(peer))
         .containsAll(recentSenders.stream().map(TestDevice::getIndex).toList());
   }
 
@@ -141,9 +140,42 @@ class ScarceContactTest implements NetworkObserver {
     runContact(5, peer, colleague);
 
     assertThat(countUrgentNotes(peer) + countUrgentNotes(colleague)).isGreaterThanOrEqualTo(8);
-    assertThat(listSenderIndexes(colleague))
+    assertThat(listUrgentSenders(colleague))
         .isNotEmpty()
-        .doesNotContainAnyElementsOf(listSenderIndexes(peer));
+        .doesNotContainAnyElementsOf(listUrgentSenders(peer));
+  }
+
+  @Test
+  void stalledMemberDoesNotPutANewNoteBehindHerDeliveredOnes() {
+    new TestAuthority(network).createFacility(CLINIC, peer, colleague);
+    sendNotes(carrier, CLINIC, 0, 100);
+    sendNotes(colleague, carrier.getDeviceId(), 200, 0);
+    network.getRadio().setBaseBytesPerSecond(SLOW_BYTES_PER_SECOND);
+    network.getRadio().openLink(carrier, colleague);
+    network.runUntil(() -> countUrgentNotes(colleague) == 100, Micros.MINUTE);
+    network.getRadio().openLink(carrier, peer);
+    network.runFor(Micros.SECOND);
+
+    network.getRadio().endContactSilently(carrier, colleague);
+    long messageId = sendNote(carrier, CLINIC, Priority.URGENT, NOTE_BYTES);
+    network.runFor(3 * Micros.SECOND);
+
+    assertThat(readInbox(peer))
+        .anyMatch(entry -> entry.message() != null && entry.message().messageId() == messageId);
+  }
+
+  @Test
+  void unusedTurnsDoNotAddUpToALongBatch() {
+    sendNotes(carrier, peer.getDeviceId(), 0, 310);
+    network
+        .getQueue()
+        .scheduleAfter(40 * Micros.SECOND, () -> sendNotes(peer, carrier.getDeviceId(), 100, 0));
+
+    runContact(50, peer);
+
+    assertThat(readInbox(carrier)).isNotEmpty();
+    assertThat(countUrgentNotes(peer)).isLessThan(310);
+    assertThat(peerBytesByMicros.values()).allMatch(bytes -> bytes < SLOW_BYTES_PER_SECOND);
   }
 
   /** Neither end may wait for ever for the other, whatever each has to send and when it gets it. */
@@ -191,6 +223,9 @@ class ScarceContactTest implements NetworkObserver {
   @Override
   public void onFrameSent(TestDevice source, TestDevice receiver, Frame frame) {
     sentBytesByDevice.merge(source, (long) frame.getAirBytes(), Long::sum);
+    if (source.equals(peer)) {
+      peerBytesByMicros.merge(network.getNowMicros(), (int) frame.getAirBytes(), Integer::sum);
+    }
   }
 
   /** Returns how many notes it has sent. */
@@ -237,15 +272,14 @@ class ScarceContactTest implements NetworkObserver {
     network.runUntilLinksClose();
   }
 
-  private static List<Integer> listSenderIndexes(TestDevice device) {
-    return readInbox(device).stream().map(entry -> entry.sender().index()).toList();
+  private static List<Integer> listUrgentSenders(TestDevice device) {
+    return readInbox(device).stream()
+        .filter(entry -> entry.message() != null && entry.message().priority() == Priority.URGENT)
+        .map(entry -> entry.sender().index())
+        .toList();
   }
 
-  private static long countUrgentNotes(TestDevice device) {
-    return readInbox(device).stream()
-        .map(InboxEntry::message)
-        .filter(Objects::nonNull)
-        .filter(message -> message.priority() == Priority.URGENT)
-        .count();
+  private static int countUrgentNotes(TestDevice device) {
+    return listUrgentSenders(device).size();
   }
 }

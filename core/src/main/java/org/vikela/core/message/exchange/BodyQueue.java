@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -170,13 +171,13 @@ final class BodyQueue {
 
   private List<Copy> takeDeliveryTurn() {
     List<Copy> batch = new ArrayList<>();
-    long remainingBytes =
-        Math.min(TransferSender.MAX_BATCH_BYTES, arbiter.countDeliveryTurnBytes(queue));
+    long remainingBytes = arbiter.countDeliveryTurnBytes(queue);
     while (remainingBytes > 0 && batch.size() < OfferSender.MAX_PAGE_SIZE) {
       Copy next = queue.peekNext(TrafficClass.ROUTINE);
       if (next == null || !policy.isDirect(next) || next.getSizeBytes() > remainingBytes) {
         break;
-      } else if (admitCopy(queue.removeNext(TrafficClass.ROUTINE), TrafficClass.ROUTINE)) {
+      } else if (!postponeIfClaimed(TrafficClass.ROUTINE)
+          && admitCopy(queue.removeNext(TrafficClass.ROUTINE), TrafficClass.ROUTINE)) {
         batch.add(next);
         remainingBytes -= next.getSizeBytes();
         arbiter.recordDeliveryTurn(next.getSizeBytes());
@@ -194,6 +195,9 @@ final class BodyQueue {
       if (repeat != null || !queued) {
         return repeat;
       }
+      if (postponeIfClaimed(trafficClass)) {
+        continue;
+      }
       Copy copy = queue.removeNext(trafficClass);
       if (admitCopy(copy, trafficClass)) {
         return copy;
@@ -208,9 +212,6 @@ final class BodyQueue {
         && (direct ? policy.isLive(copy) : policy.chooseTokenCount(copy, 0) > 0)) {
       if (isOverQuota(copy) || !hasEnergyFor.test(trafficClass.getEnergyUse(direct))) {
         reportSkipped(copy);
-      } else if (isSentToColleague(copy, trafficClass)) {
-        addCopy(copy, true);
-        return false;
       } else if (direct || policy.reserveBody(copy)) {
         return true;
       }
@@ -219,10 +220,16 @@ final class BodyQueue {
     return false;
   }
 
-  private boolean isSentToColleague(Copy copy, TrafficClass trafficClass) {
+  /**
+   * Postpones the next stream if a colleague of the peer gets it, and returns whether it did. The
+   * stream keeps its class, as that colleague may have stalled.
+   */
+  private boolean postponeIfClaimed(TrafficClass trafficClass) {
+    Copy copy = Objects.requireNonNull(queue.peekNext(trafficClass));
     return !trafficClass.isReplica()
         && !copy.isFragment()
         && policy.isForPeerFacility(copy)
-        && !claims.claimStream(copy.getStream(), session);
+        && !claims.claimStream(copy.getStream(), session)
+        && queue.postponeNext(trafficClass);
   }
 }

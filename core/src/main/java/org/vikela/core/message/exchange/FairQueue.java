@@ -35,6 +35,9 @@ final class FairQueue {
   /** Bounds the time to choose a run. */
   private static final int MAX_RUN_COPIES = 32;
 
+  /** The runs of a postponed flow gain this share of what they otherwise would. */
+  private static final double POSTPONED_GAIN = 1.0 / 128;
+
   /** An urgent backlog gets this many times the share of the classes that take turns with it. */
   private static final int URGENT_BACKLOG_WEIGHT = 4;
 
@@ -84,6 +87,7 @@ final class FairQueue {
     int runCopyCount;
 
     boolean runStarted;
+    boolean postponed;
     boolean changed;
 
     Flow(FlowKey key, Sender sender) {
@@ -206,6 +210,20 @@ final class FairQueue {
     }
   }
 
+  /**
+   * Moves the flow of the copy that {@link #peekNext} returns behind most others of its class.
+   * Returns false if that was done before.
+   */
+  boolean postponeNext(TrafficClass trafficClass) {
+    Flow flow = Objects.requireNonNull(findLane(trafficClass)).senders.first().activeFlows.first();
+    if (flow.postponed) {
+      return false;
+    }
+    flow.postponed = true;
+    markChanged(flow);
+    return true;
+  }
+
   /** Removes the copy that {@link #peekNext} returns, which must exist. */
   Copy removeNext(TrafficClass trafficClass) {
     Lane lane = Objects.requireNonNull(findLane(trafficClass));
@@ -305,7 +323,8 @@ final class FairQueue {
       }
     }
     if (lastInRun != null) {
-      flow.runCost = flow.runCharge / valuation.estimateHopGain(lastInRun);
+      double gain = valuation.estimateHopGain(lastInRun) * (flow.postponed ? POSTPONED_GAIN : 1);
+      flow.runCost = flow.runCharge / gain;
       flow.finishCost = flow.startCost + flow.runCost;
       flow.sender.activeFlows.add(flow);
     }

@@ -25,6 +25,9 @@ final class LinkArbiter {
   /** An end that has paused for this many of its batches sends one, whatever the peer states. */
   private static final int MAX_PAUSED_BATCH_COUNT = 16;
 
+  /** A turn has room for an ordinary note, however slow the link is. */
+  private static final int MIN_TURN_BYTES = 8 << 10;
+
   private record Levels(int urgent, int routine) {
     static final Levels EMPTY = new Levels(NO_BODY_LEVEL, NO_BODY_LEVEL);
   }
@@ -72,7 +75,8 @@ final class LinkArbiter {
   void recordBodies(int byteCount, boolean own) {
     pausedBytes = own ? 0 : pausedBytes + byteCount;
     boolean urgentWaits = statedLevels.urgent != NO_BODY_LEVEL || hasPeerUrgentBody();
-    urgentBytes = urgentWaits ? urgentBytes + byteCount : 0;
+    long maxBytes = URGENT_BYTES_PER_DELIVERY_BYTE * getMaxTurnBytes();
+    urgentBytes = urgentWaits ? Math.min(maxBytes, urgentBytes + byteCount) : 0;
   }
 
   boolean hasPeerUrgentBody() {
@@ -96,12 +100,12 @@ final class LinkArbiter {
 
   /**
    * Returns how many bytes of routine notes for the peer may now precede the urgent bodies of both
-   * ends, which is 0 or at least a batch. Such a note ends its cost to the network, and would
+   * ends, which is 0 or about a batch. Such a note ends its cost to the network, and would
    * otherwise become the predecessor of its sender's next urgent note.
    */
   long countDeliveryTurnBytes(FairQueue queue) {
     long turnBytes = urgentBytes / URGENT_BYTES_PER_DELIVERY_BYTE;
-    if (turnBytes < session.getBatchBytes()) {
+    if (turnBytes < Math.min(getMaxTurnBytes(), session.getBatchBytes())) {
       return 0;
     }
     Levels levels = computeLevels(queue);
@@ -112,6 +116,12 @@ final class LinkArbiter {
   /** Records that a delivery turn has taken {@code byteCount}, which are then sent. */
   void recordDeliveryTurn(long byteCount) {
     urgentBytes -= (URGENT_BYTES_PER_DELIVERY_BYTE + 1) * byteCount;
+  }
+
+  /** Unused turns do not add up, since a new urgent note would wait for all of them. */
+  private long getMaxTurnBytes() {
+    return Math.max(
+        MIN_TURN_BYTES, Math.min(TransferSender.MAX_BATCH_BYTES, session.getBatchBytes()));
   }
 
   private static Levels computeLevels(FairQueue queue) {

@@ -10,7 +10,8 @@
 refresh, or if the ledger shows an earlier acceptance without a page. The media type decides nothing, as many frameworks
 label any text as HTML.
 
-**Cost.** A webhook that answers with such pages must use 201 or 202.
+**Cost.** A webhook that answers with such pages must use 201 or 202. A [static page](static-page-counts-as-acceptance.md)
+is still accepted until the first other answer.
 
 **Test.** `ForwarderIsolationTest.pageOfAPortalIsNoAcceptance`
 

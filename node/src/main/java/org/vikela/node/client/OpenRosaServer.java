@@ -69,7 +69,7 @@ public final class OpenRosaServer extends RecordsSystem {
   Acceptance sendRequest(Request request) throws IOException {
     List<AttachedFile> files = request.files();
     try {
-      return new Acceptance(true, postVersions(request, files), false, null);
+      return new Acceptance(true, postVersions(request, files), false, false);
     } catch (IOException e) {
       if (files.isEmpty()
           || request.post().type() == Post.Type.ATTACHMENT
@@ -79,7 +79,7 @@ public final class OpenRosaServer extends RecordsSystem {
       }
       // A file that the server refuses must not keep the form from it.
       try {
-        return new Acceptance(false, postVersions(request, List.of()), false, null);
+        return new Acceptance(false, postVersions(request, List.of()), false, false);
       } catch (IOException secondFailure) {
         secondFailure.addSuppressed(e);
         throw secondFailure;

@@ -64,7 +64,6 @@ final class PostSender {
   private final Predicate<JsonNode> mayAwaitOtherNote;
   private final Map<String, Streak> streaks = new HashMap<>();
   private @Nullable Request lastAccepted;
-  private @Nullable String confirmedPage;
   private long acceptedCount;
   private int unexplainedCount;
 
@@ -137,32 +136,18 @@ final class PostSender {
     return null;
   }
 
-  /**
-   * A system that has accepted posts without an HTML page is not the source of one. Nor is a page
-   * that a GET has too an answer to the post.
-   */
+  /** A system that has accepted posts without an HTML page is not the source of one. */
   private Acceptance sendRequest(Request request) throws IOException {
-    Acceptance acceptance = sendOnce(request);
-    String page = acceptance.page();
-    if (page != null && ledger.answersWithoutHtml()) {
-      throw ApiException.createInterception("the server's answer has changed to an HTML page");
-    } else if (page == null || page.equals(confirmedPage)) {
-      return acceptance;
-    } else if (page.equals(system.client.getResource().findPage())) {
-      throw ApiException.createInterception("the URL answers POST and GET with one HTML page");
-    }
-    // A portal may have answered the post, and then let the GET pass.
-    Acceptance repeated = sendOnce(request);
-    confirmedPage = page.equals(repeated.page()) ? page : confirmedPage;
-    return repeated;
-  }
-
-  private Acceptance sendOnce(Request request) throws IOException {
+    Acceptance acceptance;
     try {
-      return system.sendRequest(request);
+      acceptance = system.sendRequest(request);
     } catch (RuntimeException e) {
       throw new UnsendableException(e);
     }
+    if (acceptance.isHtmlPage() && ledger.answersWithoutHtml()) {
+      throw ApiException.createInterception("the server's answer has changed to an HTML page");
+    }
+    return acceptance;
   }
 
   /**

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.auth.AuthScope;
 import org.apache.hc.client5.http.auth.UsernamePasswordCredentials;
-import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.DefaultClientConnectionReuseStrategy;
@@ -88,11 +87,6 @@ public final class RecordsClient implements Closeable {
     ServerAnswer answer = executeRequest(request);
     answer.requireSuccess();
     return answer;
-  }
-
-  /** Returns the answer to a GET of the URL, whatever its status. */
-  ServerAnswer getResource() throws IOException {
-    return executeRequest(new HttpGet(url.uri()));
   }
 
   URI getUri() {

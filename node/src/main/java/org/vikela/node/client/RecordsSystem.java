@@ -34,10 +34,10 @@ public abstract sealed class RecordsSystem implements Closeable permits OpenRosa
    * @param hasFiles whether the server has got the request's files too
    * @param deprecatedId the one with which a submission was accepted, or ""
    * @param hasHtmlBody whether the answer is an HTML page, whatever its status
-   * @param page the {@link ServerAnswer#findPage} of an answer that may be a proxy's, or null
+   * @param isHtmlPage whether the answer may be that of a proxy in front of the server
    */
   record Acceptance(
-      boolean hasFiles, String deprecatedId, boolean hasHtmlBody, @Nullable String page) {}
+      boolean hasFiles, String deprecatedId, boolean hasHtmlBody, boolean isHtmlPage) {}
 
   final RecordsClient client;
 

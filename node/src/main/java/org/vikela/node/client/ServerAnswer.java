@@ -17,7 +17,6 @@ import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.HttpStatus;
-import org.jspecify.annotations.Nullable;
 import org.vikela.runtime.http.Json;
 import org.vikela.runtime.odk.Xml;
 import org.xml.sax.SAXException;
@@ -67,15 +66,10 @@ record ServerAnswer(HttpHost host, HttpResponse response, ContentType contentTyp
   }
 
   /** No portal answers with 201 or 202. */
-  private boolean isHtmlPage() {
+  boolean isHtmlPage() {
     return getStatus() != HttpStatus.SC_CREATED
         && getStatus() != HttpStatus.SC_ACCEPTED
         && hasHtmlBody();
-  }
-
-  /** Returns an HTML page without its numbers, such as a time or an id, and otherwise null. */
-  @Nullable String findPage() {
-    return isHtmlPage() ? decodeBody().replaceAll("\\d+", "") : null;
   }
 
   boolean isLoginPage() {

@@ -96,7 +96,7 @@ public final class Webhook extends RecordsSystem {
     if (answer.isLoginPage()) {
       throw ApiException.createInterception(answer.describeStatus() + " and a login page");
     }
-    return new Acceptance(true, "", answer.hasHtmlBody(), answer.findPage());
+    return new Acceptance(true, "", answer.hasHtmlBody(), answer.isHtmlPage());
   }
 
   @Override

@@ -12,8 +12,6 @@
  *       that, and otherwise as Basic.
  *   <li>If an OpenRosa server lacks the version that a correction replaces, {@code deprecatedID} is
  *       changed to the latest one that it has, or removed.
- *   <li>A webhook's first HTML page with status 200 is compared with the answer to a GET, and its
- *       post is then repeated.
  *   <li>A person's skip ends the attempts of every forwarder that has failed on the note. One
  *       forwarder's refusal ends no other's.
  *   <li>A webhook gets a deleted retraction with {@code deleted} and an empty body. A facility's

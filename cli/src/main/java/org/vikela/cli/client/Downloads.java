@@ -50,7 +50,7 @@ public final class Downloads {
     } finally {
       Files.deleteIfExists(partial);
     }
-    DurableFiles.syncDirectory(DurableFiles.getParent(file));
+    syncParent(file);
   }
 
   /** {@code target} appears only once its content has the sha256 of {@code source}. */
@@ -87,7 +87,15 @@ public final class Downloads {
     } finally {
       Files.deleteIfExists(partialFile);
     }
-    DurableFiles.syncDirectory(directory);
+    syncParent(target);
+  }
+
+  /** Makes the name of {@code path} durable, unless the user may not read its directory. */
+  public static void syncParent(Path path) throws IOException {
+    Path directory = DurableFiles.getParent(path);
+    if (Files.isReadable(directory)) {
+      DurableFiles.syncDirectory(directory);
+    }
   }
 
   /** Returns whether {@code path} exists and is not a file with the sha256 of {@code source}. */

@@ -3,7 +3,9 @@ package org.vikela.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -27,5 +29,20 @@ class DownloadsTest {
     assertThat(RecordingFile.readAllEvents(eventFile))
         .map(event -> event.getString("path"))
         .contains(directory.toString());
+  }
+
+  /** Only a run by an ordinary user can fail, since root may read any directory. */
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void fileIsWrittenToADirectoryThatCannotBeListed(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("photo.jpg");
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("-wx------"));
+    try {
+      Downloads.writeFile(file, output -> output.write('a'));
+    } finally {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    assertThat(file).hasContent("a");
   }
 }

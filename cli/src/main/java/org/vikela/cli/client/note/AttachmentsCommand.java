@@ -13,7 +13,6 @@ import org.vikela.cli.client.Downloads;
 import org.vikela.core.file.model.FileNames;
 import org.vikela.core.file.model.PortableNames;
 import org.vikela.node.client.DeviceClient;
-import org.vikela.runtime.store.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -95,7 +94,7 @@ public final class AttachmentsCommand extends ClientCommand {
   private static void saveAttachments(DeviceClient client, JsonNode attachments, Path directory)
       throws IOException {
     Files.createDirectories(directory);
-    DurableFiles.syncDirectory(DurableFiles.getParent(directory));
+    Downloads.syncParent(directory);
     for (int position = 0; position < attachments.size(); position++) {
       JsonNode attachment = attachments.get(position);
       if (!attachment.has("content_path")) {

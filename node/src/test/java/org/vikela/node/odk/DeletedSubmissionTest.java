@@ -70,8 +70,10 @@ class DeletedSubmissionTest {
 
     String third = FORM_PART + createPhotos(2, 3, 1) + END;
     assertRefused(third.replace("Zoë", "Anna"), 409, messageId);
+    assertRefused(FORM_PART + createPhotos(1, 3, 2) + END, 409, messageId);
     assertStatus(submitBody(third), 201);
     assertStatus(submitBody(third), 201);
+    assertStatus(submitBody(FORM_PART + createPhotos(0, 3, 1) + END), 201);
     assertThat(amina.getOutboxCount()).isOne();
     clinic.waitForValue("/v1/inbox/2", "/attachments/0/name", "2.jpg");
     clinic.waitForValue("/v1/inbox/2", "/repeat_of", messageId);

@@ -21,6 +21,8 @@ import org.vikela.core.testing.TestSettings;
 
 /** Edits a form that names the clinic, and that both the clinic and the hospital have. */
 class EditRouterTest {
+  private static final String RETRACTION = "retraction";
+
   private final TestNetwork network =
       new TestNetwork(1, 3, TestSettings.create(TestSettings.SPRAY_AND_WAIT, 8));
   private final TestDevice worker = network.getDevice(0);
@@ -63,7 +65,7 @@ class EditRouterTest {
     submitVersion(number);
     network.runSessions(clinic, worker, hospital);
 
-    assertThat(listValidForms(clinic)).isEmpty();
+    assertThat(listValidForms(clinic)).containsOnly(RETRACTION);
     assertThat(listValidForms(hospital)).containsExactly(formatVersion(number));
   }
 
@@ -107,8 +109,9 @@ class EditRouterTest {
         .filter(entry -> entry.kind() == InboxEntry.Kind.MESSAGE)
         .map(entry -> Objects.requireNonNull(entry.message()))
         .filter(note -> note.correctionId() == null && note.retractionId() == null)
-        .filter(note -> !note.content().retraction())
-        .map(note -> new String(note.content().body(), UTF_8))
+        .map(
+            note ->
+                note.content().retraction() ? RETRACTION : new String(note.content().body(), UTF_8))
         .toList();
   }
 

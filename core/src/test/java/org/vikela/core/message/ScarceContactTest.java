@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.NoteRequest;
 import org.vikela.core.message.api.Priority;
@@ -176,6 +177,21 @@ class ScarceContactTest implements NetworkObserver {
     assertThat(readInbox(carrier)).isNotEmpty();
     assertThat(countUrgentNotes(peer)).isLessThan(310);
     assertThat(peerBytesByMicros.values()).allMatch(bytes -> bytes < SLOW_BYTES_PER_SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void floodOfSmallNotesLeavesRoomForALargeRelayedOne(boolean floodIsForPeer) {
+    String floodAddress = (floodIsForPeer ? peer : absentDevice).getDeviceId();
+    for (int index = 0; index < 400; index++) {
+      sendNote(carrier, floodAddress, Priority.URGENT, 1_000);
+    }
+    long messageId = sendNote(colleague, absentDevice.getDeviceId(), Priority.URGENT, 60_000);
+    collectNotes(carrier, List.of(colleague));
+
+    runContact(15, peer);
+
+    assertThat(getTokenCount(peer, messageId)).isPositive();
   }
 
   /** Neither end may wait for ever for the other, whatever each has to send and when it gets it. */

@@ -32,6 +32,12 @@ final class FairQueue {
   /** What a sender may send of each class before the rest counts as backlog. */
   static final long ALLOWANCE_BYTES = 1 << 20;
 
+  /** Beyond this many bytes of one class, a sender is charged {@link #FLOOD_FACTOR} times. */
+  private static final long BURST_BYTES = 32 << 10;
+
+  /** A flood then delays a new urgent note with the lowest gain by four times that note's size. */
+  private static final int FLOOD_FACTOR = 32;
+
   /** Bounds the time to choose a run. */
   private static final int MAX_RUN_COPIES = 32;
 
@@ -234,8 +240,9 @@ final class FairQueue {
     flow.usage.byteCount += isCharged.test(copy) ? copy.getSizeBytes() : 0;
     flow.runStarted = --flow.runCopyCount > 0;
     if (!flow.runStarted) {
-      flow.startCost += flow.runCharge;
-      sender.startCost += flow.runCharge;
+      double charge = flow.runCharge * (flow.usage.byteCount > BURST_BYTES ? FLOOD_FACTOR : 1);
+      flow.startCost += charge;
+      sender.startCost += charge;
       flow.usage.virtualCost = Math.max(flow.usage.virtualCost, flow.startCost);
       lane.virtualCost = Math.max(lane.virtualCost, sender.startCost);
       scheduleRun(flow);

@@ -37,12 +37,14 @@ final class CallQueue {
 
   private static final class Call {
     final FutureTask<?> task;
+    final boolean mayWrite;
     long dueMicros = UNSCHEDULED;
     int attempt;
     boolean expedited;
 
-    Call(FutureTask<?> task) {
+    Call(FutureTask<?> task, boolean mayWrite) {
       this.task = task;
+      this.mayWrite = mayWrite;
     }
   }
 
@@ -71,8 +73,17 @@ final class CallQueue {
    * @throws DeviceUnavailableException if no step came, in which case {@code action} never runs
    */
   <T> T awaitCall(Supplier<T> action) {
+    return awaitAction(action, true);
+  }
+
+  /** Is {@link #awaitCall} for an {@code action} that only reads, and so starts no lifetime. */
+  <T> T awaitQuery(Supplier<T> action) {
+    return awaitAction(action, false);
+  }
+
+  private <T> T awaitAction(Supplier<T> action, boolean mayWrite) {
     FutureTask<T> task = new FutureTask<>(action::get);
-    replayer.accept(enqueueCall(task));
+    replayer.accept(enqueueCall(new Call(task, mayWrite)));
     updateTimer();
     try {
       return task.get();
@@ -114,9 +125,9 @@ final class CallQueue {
     return tasks;
   }
 
-  private synchronized Message enqueueCall(FutureTask<?> task) {
-    callsByTicket.put(++lastTicket, new Call(task));
-    return new Message.CallsQueued(device, lastTicket, false);
+  private synchronized Message enqueueCall(Call call) {
+    callsByTicket.put(++lastTicket, call);
+    return new Message.CallsQueued(device, lastTicket, false, call.mayWrite);
   }
 
   /** Keeps the timer running exactly while a call waits. */
@@ -153,7 +164,8 @@ final class CallQueue {
       return List.of();
     }
     Call oldest = callsByTicket.firstEntry().getValue();
-    Message queued = new Message.CallsQueued(device, lastTicket, oldest.expedited);
+    boolean mayWrite = callsByTicket.values().stream().anyMatch(call -> call.mayWrite);
+    Message queued = new Message.CallsQueued(device, lastTicket, oldest.expedited, mayWrite);
     return oldest.attempt < firstLateAttempt + EXPEDITED_ATTEMPT_COUNT
         ? List.of(queued)
         : List.of(queued, new Message.CallsOverdue(device, bootRequired));

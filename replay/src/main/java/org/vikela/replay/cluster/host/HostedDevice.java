@@ -122,7 +122,7 @@ final class HostedDevice implements DeviceAccess {
         return callDevice(action);
       }
     }
-    return call(action);
+    return calls.awaitQuery(() -> callDevice(action));
   }
 
   @Override

@@ -50,8 +50,11 @@ public sealed interface Message {
   /**
    * A host asks for a step of {@code device}, which has HTTP calls up to {@code ticket} queued: at
    * the present, or if {@code expedited} at the device's own time.
+   *
+   * @param mayWrite false if the calls that this message adds only read
    */
-  record CallsQueued(int device, long ticket, boolean expedited) implements Message {}
+  record CallsQueued(int device, long ticket, boolean expedited, boolean mayWrite)
+      implements Message {}
 
   /**
    * The calls up to {@code ticket} run in the first step at or after {@code timeMicros}.

@@ -108,7 +108,9 @@ final class Dispatcher implements Connection.Listener<Message> {
     if (message instanceof Message.StepReply reply) {
       link.completeStep(reply);
     } else if (message instanceof Message.CallsQueued queued) {
-      components.clock().getJumps().startRecording();
+      if (queued.mayWrite()) {
+        components.clock().getJumps().startRecording();
+      }
       long presentMicros = components.clock().getPresentMicros();
       long earliestMicros =
           components.scheduler().findLastDiskOperationMicros(queued.device(), presentMicros);

@@ -14,6 +14,7 @@ class CallQueueTest {
   private static final long PRESENT_MICROS = 1_000;
 
   private final List<Boolean> expeditedFlags = new ArrayList<>();
+  private final List<Boolean> writeFlags = new ArrayList<>();
   private final CallQueue queue = new CallQueue(0, this::runStep, 200);
   private OptionalLong stepMicros = OptionalLong.empty();
 
@@ -25,6 +26,18 @@ class CallQueueTest {
     assertThat(queue.getLagMicros()).isEqualTo(1);
     assertThat(callAt(PRESENT_MICROS)).containsExactly(false);
     assertThat(callAt(PRESENT_MICROS - 1)).hasSize(5);
+  }
+
+  @Test
+  void queryIsNotAnnouncedAsAWriteEvenWhenItIsRepeated() {
+    stepMicros = OptionalLong.of(PRESENT_MICROS - 1);
+
+    assertThat(queue.<String>awaitQuery(() -> "status")).isEqualTo("status");
+    assertThat(writeFlags).hasSize(5).containsOnly(false);
+
+    writeFlags.clear();
+    callAt(PRESENT_MICROS - 1);
+    assertThat(writeFlags).containsExactly(true, true);
   }
 
   @Test
@@ -44,6 +57,7 @@ class CallQueueTest {
   private void runStep(Message message) {
     Message.CallsQueued queued = (Message.CallsQueued) message;
     expeditedFlags.add(queued.expedited());
+    writeFlags.add(queued.mayWrite());
     queue.scheduleCalls(queued.ticket(), PRESENT_MICROS, 0);
     stepMicros.ifPresent(timeMicros -> queue.takeDueCalls(timeMicros).forEach(Runnable::run));
   }

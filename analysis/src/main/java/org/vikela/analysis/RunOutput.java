@@ -59,7 +59,9 @@ public final class RunOutput {
       runs.stream()
           .filter(known -> known.inputs.equals(inputs))
           .filter(
-              known -> known.run.equals(host.run()) && !known.hosts.containsKey(host.hostIndex()))
+              known ->
+                  known.run.withoutName().equals(host.run().withoutName())
+                      && !known.hosts.containsKey(host.hostIndex()))
           .filter(
               known ->
                   known.hosts.values().stream().noneMatch(other -> groups.hasConflict(host, other)))

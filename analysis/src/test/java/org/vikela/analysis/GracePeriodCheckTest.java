@@ -1,5 +1,6 @@
 package org.vikela.analysis;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.vikela.analysis.HistoryBuilder.BODY_DIGEST;
 import static org.vikela.analysis.HistoryBuilder.SENDER;
 import static org.vikela.analysis.HistoryBuilder.createTokenChange;
@@ -13,6 +14,7 @@ import org.vikela.analysis.finding.Rule;
 import org.vikela.history.CommitEvent;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.history.CommitEvent.TokenCause;
+import org.vikela.history.HistoryRecord;
 import org.vikela.history.RunManifest.FacilityInfo;
 
 /** Who may still hold a facility's expired note when the run ends, after 240 hours. */
@@ -34,26 +36,27 @@ class GracePeriodCheckTest extends CheckFixture {
     if (shown) {
       showNote(MEMBER, savedHours + 1);
     }
-    CommitEvent expiry = new CommitEvent.OutboxChanged(MESSAGE_ID, OutboxState.EXPIRED_UNCONFIRMED);
     if (holder == SENDER) {
-      history.addCommit(SENDER, savedHours + ttlHours, expiry);
+      history.addCommit(SENDER, savedHours + ttlHours, createExpiry());
     } else {
-      history.addCommit(
-          SENDER,
-          savedHours + 1,
-          new CommitEvent.TokensChanged(MESSAGE_ID, 3, TokenCause.GIVEN, holder));
-      history.addCommit(
-          holder,
-          savedHours + 1.1,
-          new CommitEvent.TokensChanged(MESSAGE_ID, 1, TokenCause.RECEIVED, SENDER));
-      history.addCommit(
-          SENDER,
-          savedHours + ttlHours,
-          expiry,
-          createTokenChange(MESSAGE_ID, 0, TokenCause.DROPPED));
+      giveCopy(holder, savedHours, ttlHours);
     }
 
     assertVerdict(valid);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"55.5, INCOMPLETE: 0 violations", "54.5, FAILED: 1 violations"})
+  void carrierHasAGracePeriodIfAShowingMayBeInLostHistory(double savedHours, String verdict) {
+    saveNote(savedHours, 100);
+    giveCopy(3, savedHours, 100);
+    history.records.removeIf(
+        record -> record instanceof HistoryRecord.Commit commit && commit.device() == MEMBER);
+    history.records.add(
+        HistoryRecord.Commit.of(
+            MEMBER, HistoryBuilder.toMicros(150), 1, List.of(new CommitEvent.Fenced(9, true))));
+
+    assertThat(history.checkRun(directory).digest()).contains(verdict);
   }
 
   @ParameterizedTest
@@ -82,6 +85,26 @@ class GracePeriodCheckTest extends CheckFixture {
         new CommitEvent.NoteSaved(
             MESSAGE_ID, FACILITY, 1, 1, 1, true, toMicros(ttlHours), 4, BODY_DIGEST),
         createTokenChange(MESSAGE_ID, 4, TokenCause.CREATED));
+  }
+
+  private static CommitEvent createExpiry() {
+    return new CommitEvent.OutboxChanged(MESSAGE_ID, OutboxState.EXPIRED_UNCONFIRMED);
+  }
+
+  private void giveCopy(int holder, double savedHours, double ttlHours) {
+    history.addCommit(
+        SENDER,
+        savedHours + 1,
+        new CommitEvent.TokensChanged(MESSAGE_ID, 3, TokenCause.GIVEN, holder));
+    history.addCommit(
+        holder,
+        savedHours + 1.1,
+        new CommitEvent.TokensChanged(MESSAGE_ID, 1, TokenCause.RECEIVED, SENDER));
+    history.addCommit(
+        SENDER,
+        savedHours + ttlHours,
+        createExpiry(),
+        createTokenChange(MESSAGE_ID, 0, TokenCause.DROPPED));
   }
 
   private void showNote(int member, double hours) {

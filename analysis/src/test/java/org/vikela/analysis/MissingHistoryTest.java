@@ -22,6 +22,8 @@ import org.vikela.history.CommitEvent.Fenced;
 import org.vikela.history.CommitEvent.OutboxState;
 import org.vikela.history.HistoryRecord.Commit;
 import org.vikela.history.HistoryRecord.CommitsEnded;
+import org.vikela.history.HistoryRecord.FaultInjected;
+import org.vikela.history.HistoryRecord.HistoryLost;
 import org.vikela.history.RunInputs;
 import org.vikela.scenario.Scenario;
 import org.vikela.scenario.oracle.Oracle;
@@ -51,6 +53,29 @@ class MissingHistoryTest extends CheckFixture {
     RunVerdict verdict = HistoryBuilder.checkOutputs(history.reduceOutputs(directory));
     assertIncomplete(verdict, "depend on missing history");
     assertThat(verdict.digest()).contains("erased at least 0 saved notes");
+  }
+
+  @Test
+  void reportsAReplacedMachineWhoseDeviceHadAnEarlierDiskFault() {
+    history.records.removeIf(
+        record -> record instanceof Commit commit && commit.device() == SENDER);
+    history.records.add(new FaultInjected(SENDER, toMicros(1), "disk_wipe", 1, 0));
+    history.records.add(new CommitsEnded(SENDER, 1));
+    history.records.add(new HistoryLost(SENDER, toMicros(210)));
+    history.records.add(Commit.of(SENDER, toMicros(210), 1, List.of(new Fenced(9, true))));
+
+    assertIncomplete(history.checkRun(directory), "depend on missing history");
+  }
+
+  @Test
+  void mergesMachinesWhoseScenarioDirectoriesHaveDifferentNames() throws IOException {
+    List<Path> outputs = history.writeOutputs(directory, 2);
+    Path manifest = outputs.get(1).resolve("history/run.json");
+    assertThat(manifest).content().contains("\"test\"");
+    Files.writeString(manifest, Files.readString(manifest).replace("\"test\"", "\"other\""));
+
+    assertThat(RunOutput.findRuns(outputs)).hasSize(1);
+    assertThat(HistoryBuilder.checkOutputs(outputs).exitCode()).isZero();
   }
 
   @Test

@@ -44,7 +44,8 @@ public final class HistoryFormat {
               HistoryRecord.UplinkTotals.class,
               HistoryRecord.ModemInstalled.class,
               HistoryRecord.FrameTransmitted.class,
-              HistoryRecord.FramesArrived.class));
+              HistoryRecord.FramesArrived.class,
+              HistoryRecord.HistoryLost.class));
 
   /** Encodes the events of a commit. */
   public static final RecordCodec<CommitEvent> EVENTS =

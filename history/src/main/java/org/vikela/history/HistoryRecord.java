@@ -193,6 +193,9 @@ public sealed interface HistoryRecord {
   /** The device has stopped, and {@code lastOrdinal} is that of its last commit, or 0. */
   record CommitsEnded(int device, long lastOrdinal) implements DeviceRecord {}
 
+  /** The device's machine joined the run at {@code endMicros} with an empty disk. */
+  record HistoryLost(int device, long endMicros) implements DeviceRecord {}
+
   /** A device missed all or part of a contact or gathering, because a replayer was unreachable. */
   record StaySkipped(int device, long startMicros, long endMicros) implements HistoryRecord {}
 

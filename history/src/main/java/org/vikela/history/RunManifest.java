@@ -43,7 +43,7 @@ public record RunManifest(
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
   /**
-   * What is equal on all machines of one run.
+   * What is equal on all machines of one run, except for {@code scenarioName}.
    *
    * @param mode {@code simulate} or {@code replay}
    * @param settings every effective setting by its documented key, defaults included
@@ -62,6 +62,20 @@ public record RunManifest(
     public RunInfo {
       settings = Collections.unmodifiableMap(new TreeMap<>(settings));
       overriddenDefaults = Collections.unmodifiableMap(new TreeMap<>(overriddenDefaults));
+    }
+
+    /** Omits {@code scenarioName}, as each machine names its own copy of the scenario. */
+    public RunInfo withoutName() {
+      return new RunInfo(
+          "",
+          mode,
+          seed,
+          durationMicros,
+          warmupMicros,
+          fileScale,
+          hostCount,
+          settings,
+          overriddenDefaults);
     }
 
     /** Returns a numeric setting, or throws {@link IllegalArgumentException} if it is absent. */

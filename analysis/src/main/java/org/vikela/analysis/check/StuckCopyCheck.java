@@ -138,7 +138,9 @@ final class StuckCopyCheck {
   private long computeGraceMicros(OutboxNote note, int holder) {
     boolean mayBeShown =
         !checked.getHistory().isWholeRun()
-            || checked.getTrace(note.getSaved().messageId()).getShownMicros() != NEVER;
+            || checked.getTrace(note.getSaved().messageId()).getShownMicros() != NEVER
+            || checked.getHistory().listRecipients(note.getSaved().destination()).stream()
+                .anyMatch(member -> !checked.getDevice(member).result().complete());
     return checked.getHistory().findFacility(note.getSaved().destination()) != null
             && (holder == note.getSender() || mayBeShown)
         ? Math.min(note.getSaved().ttlMicros(), MAX_GRACE_MICROS)

@@ -24,6 +24,7 @@ import org.vikela.history.HistoryRecord.CommitsEnded;
 import org.vikela.history.HistoryRecord.EnergyPeriod;
 import org.vikela.history.HistoryRecord.FaultInjected;
 import org.vikela.history.HistoryRecord.HandsetWithdrawn;
+import org.vikela.history.HistoryRecord.HistoryLost;
 import org.vikela.history.HistoryRecord.UplinkTotals;
 import org.vikela.scenario.FaultKind;
 
@@ -65,6 +66,7 @@ public final class DeviceScanner {
             .toList();
     boolean complete =
         records.getTotals().timeMicros() >= history.getRun().durationMicros()
+            && records.streamRecords(HistoryLost.class).findAny().isEmpty()
             && hasAllOrdinals(commits, diskFaults)
             && (!history.requiresCommitsEnded() || hasLastCommit(commits, records));
     context = new ScanContext(history, records, new Downtime(faults, commits), complete, findings);
@@ -124,7 +126,7 @@ public final class DeviceScanner {
         withdrawal.device(), withdrawal.timeMicros(), FaultKind.DISK_WIPE.toString(), 0, 0);
   }
 
-  /** A history that starts with a fence and no disk fault is that of a replacement machine. */
+  /** An earlier release marks a replacement machine only by a first fence with no disk fault. */
   private static boolean hasAllOrdinals(List<Commit> commits, List<FaultInjected> diskFaults) {
     if (!commits.isEmpty()
         && isFence(commits.get(0))

@@ -6,9 +6,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.vikela.scenario.DeviceSpec;
 
 /**
@@ -75,6 +78,20 @@ public final class Placement {
 
   public int getMachine(int device) {
     return replayerByDevice[device] / replayersPerMachine;
+  }
+
+  /**
+   * Returns the replayers at the offset of {@code replayer} on the previous and the next machine
+   * that has devices, where there is one.
+   */
+  public List<Integer> findAdjacentReplayers(int replayer) {
+    NavigableSet<Integer> column = new TreeSet<>();
+    IntStream.of(replayerByDevice)
+        .filter(other -> other % replayersPerMachine == replayer % replayersPerMachine)
+        .forEach(column::add);
+    return Stream.concat(
+            Stream.ofNullable(column.lower(replayer)), Stream.ofNullable(column.higher(replayer)))
+        .toList();
   }
 
   /** Returns the devices of each device host of {@code replayer}, in groups of near-equal size. */

@@ -109,6 +109,8 @@ record Components(
     Scheduler scheduler = new Scheduler(slice, config.settings(), ports, peers, router);
     Set<Integer> neighbors = peers.findNeighbors(Encounters.listEncounters(slice));
     neighbors.addAll(router.findNeighbors());
+    // Only a replayer of another machine can tell a replaced machine that the run has begun.
+    neighbors.addAll(placement.findAdjacentReplayers(replayer));
     for (int neighbor : neighbors) {
       ProcessLink link =
           new ProcessLink(

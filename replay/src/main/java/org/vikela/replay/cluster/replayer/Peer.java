@@ -9,8 +9,8 @@ import org.vikela.replay.handset.HandsetRequest;
 import org.vikela.replay.scheduler.Scheduler;
 
 /**
- * Another replayer with which this one shares an encounter or the router. {@link Peers} serializes
- * changes.
+ * Another replayer with which this one shares an encounter or the router, or that is on an adjacent
+ * machine. {@link Peers} serializes changes.
  */
 final class Peer {
   private final ProcessLink link;

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.vikela.history.HistoryRecord;
 import org.vikela.history.ReplayerDisk;
 import org.vikela.replay.cluster.config.Topology;
 import org.vikela.replay.cluster.protocol.Message;
@@ -130,6 +131,12 @@ final class RunStatus {
     }
     checkpoint = start;
     components.checkpointLog().open(checkpointFile);
+    if (start.counterFloor() > 0) {
+      long joinMicros = TimeUnit.MILLISECONDS.toMicros(start.counterFloor());
+      for (int device : components.devices().getDevices()) {
+        components.recorder().accept(new HistoryRecord.HistoryLost(device, joinMicros));
+      }
+    }
     components
         .devices()
         .startLogging(components.checkpointLog(), components.scheduler()::getCheckpoint);
@@ -217,7 +224,6 @@ final class RunStatus {
 
   /** With no checkpoint, only a peer can tell a new run from one that has lost this disk. */
   private void awaitPeers(int startTimeoutMillis) {
-    Set<Integer> neighbors = components.peers().getPeersByReplayer().keySet();
     long startNanos = System.nanoTime();
     long timeoutMillis = checkpoint != null ? REJOIN_WAIT_MILLIS : startTimeoutMillis;
     long nextLogMillis = START_LOG_INTERVAL_MILLIS;
@@ -235,6 +241,12 @@ final class RunStatus {
       Threads.sleepMillis(POLL_MILLIS);
       elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
+    Topology topology = components.config().topology();
+    List<Integer> neighbors =
+        components.peers().getPeersByReplayer().keySet().stream()
+            .filter(peer -> topology.getMachineCount() == 1 || !topology.isLocal(peer))
+            .sorted()
+            .toList();
     // ConcurrentHashMap.isEmpty can still be true after containsKey has ended the loop.
     if (checkpoint == null
         && !neighbors.isEmpty()

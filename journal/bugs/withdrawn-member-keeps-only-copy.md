@@ -12,7 +12,7 @@ The handset gets no key, note or receipt, and is no neighbor, so its successor w
 
 A note file was rejected, as it needs a person who knows of the risk. A flag in the advert was rejected, as earlier releases would read it as a generation and no longer lock a revoked handset.
 
-**What stays.** The handset cannot learn of a later removal, so a phone that was once a member can read it until it is erased. Both ends need this release.
+**What stays.** Both ends need this release. The first version [let a revoked phone read the handset](revoked-phone-reads-retired-handset.md).
 
 **Cost.** No byte in other sessions. One short session after each start of a member who is near the handset. One of an earlier release is dialled at intervals that grow to an hour.
 

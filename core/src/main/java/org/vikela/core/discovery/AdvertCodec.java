@@ -22,7 +22,8 @@ import org.vikela.core.wire.ByteWriter;
  *
  * <p>A handset that knows it is retired or replaced sets the highest bit of its index, and has its
  * generation as its hints. Only a device that knows of its revocation then dials it, to lock it,
- * one that knows that headquarters has undone its withdrawal, or a member who copies its notes.
+ * one that knows that headquarters has undone its withdrawal, or any device if it has the notes of
+ * a facility.
  */
 public final class AdvertCodec {
   static final int ADVERT_BYTES = 24;

@@ -65,7 +65,11 @@ final class OwnHandset {
   /** Follows a new entry, which may have changed this handset's index if {@code isAtOwnIndex}. */
   void onEntryAdded(boolean isAtOwnIndex) {
     if (isAtOwnIndex) {
+      boolean wasWithdrawn = withdrawn;
       updateSelf();
+      if (withdrawn && !wasWithdrawn) {
+        RecoveryWindow.recordStart(kernel);
+      }
       fenceIfGenerationIsShared();
     }
     if (withdrawn && !OwnIndexes.find(roster, enrolled, keys).equals(indexes)) {

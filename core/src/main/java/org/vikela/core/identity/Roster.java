@@ -360,6 +360,16 @@ public final class Roster {
     return entry == null ? null : entry.getMember();
   }
 
+  /** Returns the entries that prove the end of each withdrawn handset at {@code index}. */
+  public List<RosterEntry> listWithdrawalProofs(int index) {
+    List<RosterEntry> proofs = new ArrayList<>();
+    MemberHistory history = state.findHistory(index);
+    if (history != null) {
+      history.listAllEntries().forEach(entry -> addMissing(proofs, listWithdrawalProof(entry)));
+    }
+    return proofs;
+  }
+
   /** Returns the entries that prove the end of the handset of {@code handsetEntry}, or none. */
   List<RosterEntry> listWithdrawalProof(RosterEntry handsetEntry) {
     Member handset = handsetEntry.getMember();

@@ -29,8 +29,9 @@ import org.vikela.core.wire.MalformedDataException;
  * <p>Each frame starts with its code. The offer (67 bytes) has Noise message 1 with a version
  * range, the response (about 130) has message 2 with a version range and a hello, and the
  * confirmation (about 100) has message 3 with a hello. A withdrawn responder gets only its roster
- * entry, under a throwaway key, unless the initiator opens a recovery session ({@link Recoveries}).
- * A replayed offer gets a response that only its original sender could read.
+ * entry and, if it offers its notes, who may copy them ({@link Recoveries}). The initiator uses a
+ * throwaway key, unless it opens a recovery session. A replayed offer gets a response that only its
+ * original sender could read.
  */
 final class Handshake {
   static final int OFFER = 1;
@@ -158,10 +159,13 @@ final class Handshake {
         proof.isEmpty() || !fields.getBoolean(Hello.RECOVERY_OFFER_TAG) || !isLocal()
             ? List.of()
             : Recoveries.listFacilities(membership, peer.index(), peer.generation());
+    proof = new ArrayList<>(proof);
     if (!facilities.isEmpty()) {
+      proof.addAll(Recoveries.listMembershipProof(membership, facilities));
+    }
+    if (Recoveries.isMemberOfAny(membership, facilities)) {
       List<RosterEntry> entries = new ArrayList<>(membership.listOwnEntries());
       entries.addAll(proof);
-      entries.addAll(Recoveries.listMembershipProof(membership.getRoster(), facilities));
       FieldWriter request = new FieldWriter(new ByteWriter().writeRaw(encodeHello(0, 0, entries)));
       request.writeBoolean(Hello.RECOVERY_REQUEST_TAG, true);
       sendFrame(CONFIRMATION, initiator.writeMessage(request.toByteArray()));
@@ -206,7 +210,7 @@ final class Handshake {
   }
 
   private boolean acceptsRecovery() {
-    return isLocal() && Recoveries.isSource(membership);
+    return isLocal() && Recoveries.isSource(kernel, membership);
   }
 
   private boolean isLocal() {

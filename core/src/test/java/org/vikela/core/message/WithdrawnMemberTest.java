@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.identity.Identity;
 import org.vikela.core.identity.PrivateKeys;
@@ -16,6 +17,7 @@ import org.vikela.core.message.api.AttachmentState;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.Frame;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.NetworkObserver;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
@@ -105,6 +107,81 @@ class WithdrawnMemberTest extends FacilityFixture {
     runContact(nightNurse, dayNurse);
 
     assertThat(readEntries(nightNurse)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "revoke,true",
+    "revoke,false",
+    "replace,true",
+    "replace,false",
+    "remove,true",
+    "remove,false"
+  })
+  void handsetLearnsOfALaterWithdrawalFromAnyDevice(String change, boolean isInformerAMember) {
+    addMember(newNurse);
+    TestDevice informer = isInformerAMember ? newNurse : carrier;
+    retireDayNurse(dayNurse, nightNurse, informer);
+    runContact(informer, dayNurse);
+    switch (change) {
+      case "revoke" -> authority.revokeDevice(nightNurse);
+      case "replace" -> authority.enrollReplacement(nightNurse);
+      default -> removeMember(nightNurse);
+    }
+    // One hello does not have all the entries of the facility that the handset lacks.
+    for (int count = 0; count < 3; count++) {
+      addMember(secondCarrier);
+      removeMember(secondCarrier);
+    }
+    authority.pushRoster(informer);
+    runContact(informer, dayNurse);
+
+    runContact(nightNurse, dayNurse);
+
+    assertThat(readEntries(nightNurse)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8})
+  void handsetGivesItsNotesForAWeekEvenIfItRestarts(int dayCount) {
+    retireDayNurse(dayNurse, nightNurse);
+    network.runFor(dayCount * Micros.DAY);
+    dayNurse.boot();
+    authority.pushRoster(dayNurse);
+
+    runContact(nightNurse, dayNurse);
+
+    assertThat(readEntries(nightNurse)).hasSize(dayCount < 7 ? 1 : 0);
+    assertThat(readEntries(dayNurse)).hasSize(1);
+  }
+
+  @Test
+  void noteThatAThiefMayHaveRetractedIsCopied() {
+    long retractionId = TestApp.retractNote(worker, messageId, "by a thief");
+    network.runSessions(worker, dayNurse);
+    authority.revokeDevice(worker);
+    retireDayNurse(dayNurse, nightNurse);
+
+    runContact(nightNurse, dayNurse);
+
+    assertThat(TestApp.getMessage(nightNurse, messageId).retractionId()).isNull();
+    assertThat(TestApp.getMessage(nightNurse, retractionId)).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(message = "the disputed referral")
+  void noteIsCopiedIfTheReaderLearnsOfTheTheftLater() {
+    TestApp.retractNote(worker, messageId, "by a thief");
+    network.runSessions(worker, dayNurse);
+    retireDayNurse(dayNurse, nightNurse);
+    runContact(nightNurse, dayNurse);
+
+    authority.revokeDevice(worker, nightNurse);
+    runContact(nightNurse, dayNurse);
+
+    assertThat(TestApp.readInbox(nightNurse))
+        .as("the disputed referral")
+        .anyMatch(entry -> Long.valueOf(messageId).equals(entry.messageId()));
   }
 
   @Test

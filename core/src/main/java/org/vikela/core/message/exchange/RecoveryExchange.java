@@ -23,6 +23,7 @@ public final class RecoveryExchange implements Conversation {
   private final MemberSync sync;
   private final Recoveries recoveries;
   private final Predicate<EnergyUse> hasEnergyFor;
+  private final int openingEntryCount;
   private boolean itemReceived;
 
   private RecoveryExchange(
@@ -31,6 +32,7 @@ public final class RecoveryExchange implements Conversation {
     this.sync = sync;
     this.recoveries = recoveries;
     this.hasEnergyFor = hasEnergyFor;
+    openingEntryCount = recoveries.getEntryCount();
   }
 
   public static void registerProtocol(
@@ -70,7 +72,7 @@ public final class RecoveryExchange implements Conversation {
   @Override
   public void onClosed(boolean acknowledged) {
     if (session.isComplete() && sync.areAllFeedsOpen()) {
-      recoveries.recordCompletion(session.getPeer());
+      recoveries.recordCompletion(session.getPeer(), openingEntryCount);
     } else if (itemReceived && sync.areAllFeedsOpen()) {
       recoveries.recordProgress(session.getPeer());
     }

@@ -63,10 +63,14 @@ final class RecoveredEntries implements FeedReader {
     return received.isSenderKnown(membership);
   }
 
-  /** A retracted note is needed only if it is a correction, since it marks the earlier versions. */
+  /**
+   * A retracted note is needed only if it is a correction, since it marks the earlier versions, or
+   * if a thief may have retracted it.
+   */
   private boolean isNeeded(InboxRecord record) {
     return record.isNote()
         && (record.facts().listSubjects(Fact.RETRACTED_BY).isEmpty()
+            || inbox.getLog().getResolver().isSuspect(record.stream(), record.facts())
             || !record.listCorrectedIds().isEmpty()
             || record.requireNote().formIds().deprecatedDigest() != null)
         && !inbox.hasEntry(record.source(), record.sequence());

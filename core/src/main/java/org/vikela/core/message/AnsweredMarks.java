@@ -8,6 +8,8 @@ import org.vikela.core.identity.Member;
 import org.vikela.core.identity.Membership;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.MemberReply;
+import org.vikela.core.message.api.NoteContent;
+import org.vikela.core.message.api.Onward;
 import org.vikela.core.message.api.OutboxEntry;
 import org.vikela.core.message.inbox.InboxLog;
 import org.vikela.core.message.outbox.OutboxLog;
@@ -43,8 +45,9 @@ record AnsweredMarks(
   }
 
   /** Call this after {@code reply}, which is no retraction, was saved. */
-  void onReplySaved(OutboxEntry reply, long answeredId) {
-    if (isOwnAnswer(answeredId, reply.destination())) {
+  void onReplySaved(OutboxEntry reply, NoteContent content) {
+    long answeredId = Objects.requireNonNull(content.inReplyTo());
+    if (!isAutomaticCopy(content) && isOwnAnswer(answeredId, reply.destination())) {
       inbox.getEditor().recordReply(answeredId, reply.messageId());
     }
   }
@@ -72,6 +75,7 @@ record AnsweredMarks(
       MemberReply reply = replies.findReply(replyId);
       if (reply != null
           && !reply.content().retraction()
+          && !isAutomaticCopy(reply.content())
           && Objects.equals(reply.content().inReplyTo(), noteId)
           && isAnswer(note, reply.sender(), reply.destination())) {
         inbox.getEditor().recordCopiedReply(noteId, replyId, reply.retractionId() != null);
@@ -88,6 +92,12 @@ record AnsweredMarks(
     return sent != null
         ? sent.destination().index() == destination.index()
         : isOwnAnswer(noteId, destination);
+  }
+
+  /** A device sends such an onward note with no request, so nobody need have read its referral. */
+  private static boolean isAutomaticCopy(NoteContent content) {
+    Onward onward = content.onward();
+    return onward != null && onward.version().round().automatic();
   }
 
   private boolean isOwnAnswer(long noteId, Member replyDestination) {

@@ -206,7 +206,7 @@ public final class Messages {
     NoteContent content = outboxLog.findContent(entry.messageId());
     if (content != null && content.inReplyTo() != null) {
       if (!content.retraction() && entry.index() > previousEntryCount) {
-        answeredMarks.onReplySaved(entry, content.inReplyTo());
+        answeredMarks.onReplySaved(entry, content);
         onward.recordNote(entry, content);
         protocol.expediteReply(entry.destination().index(), content.inReplyTo());
       }

@@ -63,6 +63,30 @@ class OnwardUpdateTest extends OnwardFixture {
     assertThat(readWorkersStatus().findState()).isEqualTo(ReferralState.SENT_ONWARD);
   }
 
+  @Test
+  void correctionThatFollowsToItsSendersFacilityStaysUnread() {
+    NoteRequest request = NoteRequest.of(CLINIC, TEXT.getBytes(UTF_8), Priority.URGENT);
+    referralId = send(doctor, request);
+    network.runSessions(doctor, nurse);
+    sendOnward(nurse, referralId, HOSPITAL, null);
+
+    long correctionId =
+        send(
+            doctor,
+            NoteRequest.of(CLINIC, "4 years".getBytes(UTF_8), Priority.URGENT)
+                .withCorrectedIds(List.of(referralId)));
+    network.runSessions(doctor, nurse, intern);
+
+    assertThat(TestApp.readTexts(intern)).contains("4 years");
+    InboxEntry correction =
+        nurse.read(services -> services.messages().getInbox().findEntry(correctionId));
+    assertThat(correction.marks().read()).isFalse();
+    assertThat(correction.marks().answered()).isFalse();
+    assertThat(
+            nurse.<List<Long>>read(services -> services.messages().getInbox().listUnseenIndexes()))
+        .containsExactly(correction.index());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void commentIsRecalledAndResentWithItsNote(boolean cancelled) {

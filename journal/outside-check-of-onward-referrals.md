@@ -30,6 +30,7 @@ No seed was recorded twice on this code, and no run before seed 7319 lost or rep
 | 8057, upgrading | `02f385b3` | 3,019 | 49 | 296 | 2 | 4 |
 | 8058 | `8d440106` | 3,237 | 140 | 280 | 0 | 117 |
 | [7319](#seed-7319) | `6976ba9f` | 2,976 | 123 | 281 | 50 | 0 |
+| [7401](#seed-7401) | `f9ea5545` | 3,035 | 134 | 276 | 170 | 0 |
 
 Seeds 8047 and 8048 repeated none of [their earlier findings](outside-check-of-statuses-districts-and-gateways.md#runs), which depend on timing, so the new rule
 for quarantines has not seen those 17 cases. In 8051 a paused hub exited on SIGHUP at the moment when the shell that had started the run ended.
@@ -71,6 +72,26 @@ Of 242 warnings, 14 concerned notes that survived.
 
 The fix covers only a referral with a requested onward note. A correction that followed by itself is still disputed by a member who does not know that it was read,
 so the same exchange may occur for it until she learns that. No run has shown this.
+
+## Seed 7401
+
+It broke 9 rules. None of the causes is a commit since `b73d93cb`. No rule was changed and the run was not repeated, so the 153 cases of intended behaviour can recur.
+
+| Violations | Cause | State |
+| --- | --- | --- |
+| 3 unstated statuses | A clinic's automatic copy of an urgent correction went to its sender's own facility, and counted as a reply. The correction became read and `handled`, although nobody had opened it. | Product bug, [fixed](bugs/automatic-onward-note-marks-correction-read.md) |
+| 14 unstated statuses | One automatic onward note's `sent_onward` names a colleague of its sender in `set_by`. Any member states it once the referral is read, under her own name. Its state and destination are right. | Open, since `1c18526f` |
+| 68 wrong notes | 16 corrections were requested as routine and saved as urgent. 14 correct an urgent note, and 2 a note that had an urgent correction. | [Intended](../docs/recall.md#correcting) since `c1903d11` |
+| 42 with `corrects` only at the destination | Each of 11 onward notes names another version of its referral, as in 7319. | Intended |
+| 20 wrong disputes, 10 wrong retraction marks | Retracting an undelivered correction also retracted its earlier versions, 9 in all. The rules require a call for each. | [Intended](../docs/recall.md#retracting) since `c1903d11` |
+| 2 unrequested onward notes | A colleague got a form's photos after it was sent onward, and sent them in a repeat of the form. | [Intended](onward-referrals.md) |
+| 3 wrong corrections | A wiped phone repeated a note and corrected the repeat. Three members mark the original too. | Intended; the rule does not follow repeats. |
+| 2 wrong corrections | Two members each sent a correction onward. The hospital marks the second as a repeat, and `corrected_by` names the first. | Intended; the rule requires the later one. |
+| 3 lost notes | Two delivered onward notes and a comment left their senders' outboxes when their referrals were deleted. The hospital kept them. | [Intended](../docs/inbox.md#deletion), as in 7319 |
+| 2 lost statuses | Two retries went to an entry that an acceptance had continued, and got 200 with [its gap](../docs/api.md). The continuing entry had the status. | Intended; the rule reads only the answer. |
+| 1 false loss warning | The destination had fenced, and a second restore reset its incarnation before the next poll, as in 7319. | The warning is justified. |
+
+No confirmed note was lost. Of 145 other delivered notes that were lost, 117 had a warning, and the rules required none for the rest. Of 142 warnings, 25 concerned notes that survived.
 
 ## Changed rules
 

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.kernel.Micros;
+import org.vikela.core.message.api.NoteRequest;
+import org.vikela.core.message.api.Priority;
 import org.vikela.core.message.api.Replication;
 import org.vikela.core.testing.TestDevice;
+import org.vikela.core.testing.TestStatuses;
 
 /** Members that only a hub joins get more notes at once than their logs of proofs hold. */
 class FacilityBacklogTest extends FacilityFixture {
@@ -35,6 +40,27 @@ class FacilityBacklogTest extends FacilityFixture {
     assertThat(messageIds.stream().filter(id -> !isConfirmed(id)).count())
         .as("unconfirmed notes")
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backlogOfAnAbsentMemberDelaysNoNoteThatDoesNotNeedHer(boolean isRemoved) {
+    network.getRadio().useMeteredUplinks();
+    addMember(newNurse);
+    authority.createFacility("ward", dayNurse, nightNurse);
+    authority.pushRoster(worker, carrier, dayNurse, nightNurse);
+    connectToHub(worker, dayNurse, nightNurse);
+    IntStream.range(0, 1_100).forEach(index -> sendNote("note " + index));
+    network.runFor(3 * Micros.MINUTE);
+    if (isRemoved) {
+      removeMember(newNurse, worker, carrier, dayNurse, nightNurse);
+    }
+
+    NoteRequest request = NoteRequest.of(isRemoved ? CLINIC : "ward", new byte[1], Priority.URGENT);
+    long messageId = worker.call(services -> TestStatuses.sendSeenNote(services, request));
+    network.runFor(Micros.MINUTE);
+
+    assertThat(findReplication(worker, messageId)).isEqualTo(Replication.CONFIRMED);
   }
 
   private void connectToHub(TestDevice... devices) {

@@ -3,6 +3,7 @@ package org.vikela.core.message.relay;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -11,8 +12,8 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.buffer.CopyBuffer;
 
 /**
- * Limits the items whose challenges await responses, so that a backlog does not push those out of
- * the logs of rumors. Further items wait for their turn. Soft state.
+ * Limits one facility's items whose challenges await responses, so that a backlog does not push
+ * those out of the logs of rumors. Further items wait for their turn. Soft state.
  */
 final class ChallengeWindow {
   /** A hub's log holds the challenges and responses of three members with full windows. */
@@ -22,13 +23,37 @@ final class ChallengeWindow {
   private static final long TIMEOUT_MICROS = Micros.HOUR;
 
   private final DeviceClock clock;
+  private final int facility;
+  private final boolean isPastHalfLifetime;
   private final Map<Long, Long> openingMicrosByKey = new LinkedHashMap<>();
 
   /** An item that does not fit here is challenged when it is offered again. */
   private final Set<Long> waitingIds = new LinkedHashSet<>();
 
-  ChallengeWindow(DeviceClock clock) {
+  private List<Integer> recipients;
+
+  ChallengeWindow(
+      DeviceClock clock, int facility, boolean isPastHalfLifetime, List<Integer> recipients) {
     this.clock = clock;
+    this.facility = facility;
+    this.isPastHalfLifetime = isPastHalfLifetime;
+    this.recipients = recipients;
+  }
+
+  int getFacility() {
+    return facility;
+  }
+
+  boolean isPastHalfLifetime() {
+    return isPastHalfLifetime;
+  }
+
+  /** Closes all items if the recipients have changed, since they may await a former one. */
+  void updateRecipients(List<Integer> currentRecipients) {
+    if (!currentRecipients.equals(recipients)) {
+      recipients = currentRecipients;
+      openingMicrosByKey.clear();
+    }
   }
 
   /** Returns whether the item with {@code key} is now open. If not, {@code sealedId} waits. */

@@ -1,5 +1,6 @@
 package org.vikela.core.message.relay;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,11 +62,11 @@ public final class PossessionProofs implements Topic {
   /** The challenges that arrived before their items, by {@link #computeItemKey}. Soft state. */
   private final Map<Long, PossessionChallenge> earlyChallenges = new LinkedHashMap<>();
 
-  /** The items that need every colleague's response, which an absent one can hold up for days. */
-  private final ChallengeWindow firstHalfWindow;
-
-  /** The items past half of their lifetime, which need one response. */
-  private final ChallengeWindow secondHalfWindow;
+  /**
+   * Up to two for each facility. An absent colleague can hold up its items for days, but not those
+   * past half of their lifetime, which need one response.
+   */
+  private final List<ChallengeWindow> windows = new ArrayList<>();
 
   PossessionProofs(
       Kernel kernel,
@@ -88,8 +89,6 @@ public final class PossessionProofs implements Topic {
     this.fragments = fragments;
     this.changes = changes;
     selfIndex = membership.getSelf().index();
-    firstHalfWindow = new ChallengeWindow(kernel.getClock());
-    secondHalfWindow = new ChallengeWindow(kernel.getClock());
     log.setRetentionTest(this::isOfOpenItem);
   }
 
@@ -142,8 +141,25 @@ public final class PossessionProofs implements Topic {
   }
 
   private void advanceWindows() {
-    firstHalfWindow.advanceWindow(sealedId -> challengeItems(sealedId, facility -> true));
-    secondHalfWindow.advanceWindow(sealedId -> challengeItems(sealedId, facility -> true));
+    // A challenge can append a window.
+    for (int index = 0; index < windows.size(); index++) {
+      ChallengeWindow window = windows.get(index);
+      window.updateRecipients(membership.listRecipients(window.getFacility()));
+      window.advanceWindow(sealedId -> challengeItems(sealedId, facility -> true));
+    }
+  }
+
+  private ChallengeWindow getWindow(int facility, boolean isPastHalfLifetime) {
+    for (ChallengeWindow window : windows) {
+      if (window.getFacility() == facility && window.isPastHalfLifetime() == isPastHalfLifetime) {
+        return window;
+      }
+    }
+    ChallengeWindow window =
+        new ChallengeWindow(
+            kernel.getClock(), facility, isPastHalfLifetime, membership.listRecipients(facility));
+    windows.add(window);
+    return window;
   }
 
   /** Returns whether {@code rumor} is an own challenge that is open, or a response to one. */
@@ -151,7 +167,7 @@ public final class PossessionProofs implements Topic {
     PossessionChallenge challenge = PossessionChallenge.read(new ByteReader(rumor.getContent()));
     long key = computeItemKey(challenge.receipt(), selfIndex);
     return challenge.challenger() == selfIndex
-        && (firstHalfWindow.isOpen(key) || secondHalfWindow.isOpen(key));
+        && windows.stream().anyMatch(window -> window.isOpen(key));
   }
 
   private void challengeItems(long sealedId, IntPredicate needsProof) {
@@ -176,7 +192,6 @@ public final class PossessionProofs implements Topic {
 
   private void challengeColleagues(long sealedId, byte[] receipt, int sender, int facility) {
     boolean isPastHalfLifetime = entries.isPastHalfLifetime(getMessageId(receipt));
-    ChallengeWindow window = isPastHalfLifetime ? secondHalfWindow : firstHalfWindow;
     byte[] nonceInput =
         new ByteWriter()
             .writeRaw(receipt)
@@ -193,7 +208,8 @@ public final class PossessionProofs implements Topic {
       if (joinsTwoMembers(challenge)
           && !isStored(challenge)
           && hasItem(challenge)
-          && window.openItem(computeItemKey(receipt, selfIndex), sealedId)) {
+          && getWindow(facility, isPastHalfLifetime)
+              .openItem(computeItemKey(receipt, selfIndex), sealedId)) {
         startRumor(challenge.encode(), colleague);
       }
       Optional.ofNullable(earlyChallenges.remove(computeItemKey(receipt, colleague)))
@@ -240,8 +256,7 @@ public final class PossessionProofs implements Topic {
     }
     receipts.getHoldings().runWithColleague(challenge.colleague(), () -> confirmItem(challenge));
     long key = computeItemKey(challenge.receipt(), selfIndex);
-    firstHalfWindow.closeItem(key);
-    secondHalfWindow.closeItem(key);
+    windows.forEach(window -> window.closeItem(key));
     advanceWindows();
   }
 

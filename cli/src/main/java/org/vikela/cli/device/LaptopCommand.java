@@ -143,18 +143,25 @@ final class LaptopCommand {
       printLine(
           "Laptop '%s' is revoked. Changes kept: %d. %s"
               .formatted(name, keptCount, ProgramCommand.PUSH_NOTICE));
+      Roster current = program.readRoster();
       for (String id : keptIds) {
-        if (isWithdrawn(previous, id) && isWithdrawn(program.readRoster(), id)) {
+        Member before = previous.findMember(id);
+        Member after = current.findMember(id);
+        if (after == null || after.isFacility()) {
+          continue;
+        }
+        boolean wasWithdrawn = before != null && before.revoked();
+        if (wasWithdrawn && after.revoked()) {
           printLine(
               "The phone of '%s' stays stopped. To enrol it again, run 'vikela program invite --replace'."
                   .formatted(id));
+        } else if (!after.revoked()
+            && (before == null || wasWithdrawn || before.generation() != after.generation())) {
+          printLine(
+              "Handset %d of '%s' is now enrolled, and reads its notes. If the worker does not have that phone, run 'vikela program revoke' before you push."
+                  .formatted(after.generation() + 1, id));
         }
       }
-    }
-
-    private static boolean isWithdrawn(Roster roster, String deviceId) {
-      Member member = roster.findMember(deviceId);
-      return member != null && !member.isFacility() && member.revoked();
     }
 
     private int revoke(ProgramAuthority authority, Delegations before) {

@@ -253,9 +253,14 @@ public final class ProgramDirectory implements Closeable {
               .formatted(getRosterFile(directory), mergedCount));
     }
     for (String id : revokedIds) {
+      String advice =
+          authority.getMember(id).generation() > 0
+              ? "It replaced an earlier phone, as a thief's would. Run 'vikela program invite --replace' for the worker."
+              : "Only if the worker has that phone, run 'vikela program laptop revoke' with '--keep %s'. Otherwise run 'vikela program invite --replace'."
+                  .formatted(id);
       eventLog.accept(
-          "Warning: revoked the phone of '%s', whose enrolment by a revoked laptop is void. If the worker is honest, run 'vikela program laptop revoke' with '--keep %s'."
-              .formatted(id, id));
+          "Warning: revoked the phone of '%s', whose enrolment by a revoked laptop is void. %s"
+              .formatted(id, advice));
     }
     facilityIds.forEach(id -> eventLog.accept("Signed a new key for facility " + id + "."));
     return true;

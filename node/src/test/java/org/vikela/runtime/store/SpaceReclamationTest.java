@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.vikela.core.platform.MemoryStore;
 import org.vikela.core.platform.StoreFullException;
 import org.vikela.core.platform.WriteBatch;
@@ -81,6 +82,36 @@ class SpaceReclamationTest {
       assertThat(disk.getUsableBytes(parent)).isGreaterThan(8 << 20);
       assertThat(getFileLength(parent, RepairReserve.FILE_NAME))
           .isGreaterThan(2L * CommitLog.USUAL_BYTES);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void refillsBetweenErasuresLeaveTheSpaceThatDeletionsNeed(int deletionCount) {
+    disk.setUsableBytes(32 << 20);
+    try (SqliteStore store = disk.openStore(parent)) {
+      store.keepRepairReserve();
+      List<Integer> keys = new ArrayList<>();
+      int[] nextKey = {0};
+      for (int cycle = 0; cycle < 60; cycle++) {
+        assertThatThrownBy(
+                () -> {
+                  for (; ; nextKey[0]++) {
+                    StoreModel.putValue(store, nextKey[0], new byte[random.nextInt(2_000, 60_000)]);
+                    keys.add(nextKey[0]);
+                  }
+                })
+            .isInstanceOf(StoreFullException.class);
+        for (int count = 0; count < deletionCount; count++) {
+          List<Integer> deleted = List.of(keys.remove(random.nextInt(keys.size())));
+          store.commit(new WriteBatch(listDeletions(deleted), List.of(), true, false));
+          assertThat(store.finishErasure()).as("erasure in cycle %d", cycle).isTrue();
+        }
+      }
+
+      store.commit(new WriteBatch(listDeletions(keys), List.of(), true, false));
+
+      assertThat(disk.getUsableBytes(parent)).isGreaterThan(8 << 20);
     }
   }
 

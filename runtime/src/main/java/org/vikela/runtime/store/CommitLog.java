@@ -178,7 +178,7 @@ final class CommitLog implements Closeable {
   void shrinkFile(int byteCount) throws IOException {
     targetBytes = INITIAL_TARGET_BYTES;
     long length = Math.min(USUAL_BYTES, allocatedBytes - byteCount) & -ZERO_BLOCK.length;
-    allocatedBytes = Math.min(allocatedBytes, Math.max(GROWTH_BYTES, length));
+    allocatedBytes = Math.min(allocatedBytes, Math.max(RESERVE_BYTES + MIN_FREE_BYTES, length));
     file.truncate(allocatedBytes);
     file.syncContent();
   }

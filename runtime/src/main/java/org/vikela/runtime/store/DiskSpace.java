@@ -32,6 +32,9 @@ final class DiskSpace {
   /** The part of the deleted values and free sectors that the last compaction could not return. */
   private long unreclaimedBytes;
 
+  /** The length that the last restoration of the reserve failed to reach, or 0. */
+  private long unrestoredLength;
+
   DiskSpace(FilePort files, Path directory) {
     this.files = files;
     this.directory = directory;
@@ -89,13 +92,28 @@ final class DiskSpace {
       LoggerFactory.getLogger(DiskSpace.class)
           .warn("The disk is too full to compact the store in {}", directory);
     }
-    resizeReserve(
-        () ->
-            reserve.restoreFile(
-                reservedBytes,
-                entries.getDatabase().getRepairBytes(),
-                Math.max(CommitLog.USUAL_BYTES, log.getAllocatedBytes())));
+    restoreReserve(entries, reservedBytes);
     invalidateEstimate();
+  }
+
+  long getReservedBytes() {
+    return reserve.getLength();
+  }
+
+  /**
+   * Gives the reserve its {@code previousBytes} again, before new values can take them. What does
+   * not fit now is restored by later calls.
+   */
+  void restoreReserve(Entries entries, long previousBytes) {
+    unrestoredLength = Math.max(previousBytes, unrestoredLength);
+    long repairBytes = entries.getDatabase().getRepairBytes();
+    long logBytes = Math.max(CommitLog.USUAL_BYTES, entries.getLog().getAllocatedBytes());
+    resizeReserve(
+        () -> {
+          if (reserve.restoreFile(unrestoredLength, repairBytes, logBytes)) {
+            unrestoredLength = 0;
+          }
+        });
   }
 
   /** Runs {@code operation}, and throws {@link DiskFullException} if it lacked space. */

@@ -49,8 +49,10 @@ final class Eraser {
     if (!isPending || space.getFreeBytes(entries.getDatabase()) <= freeBytesAtFailure) {
       return;
     }
+    long reservedBytes = space.getReservedBytes();
+    int loggedBytes = entries.getLog().getUsedBytes();
     try {
-      space.claimReservedSpace(() -> eraseValues(entries));
+      space.claimReservedSpace(() -> eraseValues(entries, reservedBytes, loggedBytes));
       isPending = false;
     } catch (DamagedFileException e) {
       deferDamage(e);
@@ -58,6 +60,9 @@ final class Eraser {
     } catch (DiskFullException e) {
       LoggerFactory.getLogger(Eraser.class)
           .warn("The disk is full; deleted data in {} is erased once it has space", directory);
+    }
+    if (space.getReservedBytes() < reservedBytes) {
+      space.restoreReserve(entries, reservedBytes);
     }
     space.extendReserve(entries);
     space.invalidateEstimate();
@@ -78,9 +83,14 @@ final class Eraser {
     }
   }
 
-  private void eraseValues(Entries entries) throws IOException {
+  private void eraseValues(Entries entries, long reservedBytes, int loggedBytes)
+      throws IOException {
     entries.checkpointLog(List.of());
     entries.getLog().zeroOldRecords();
+    if (space.getReservedBytes() < reservedBytes) {
+      // The checkpoint has moved the log's values into the reserve's space, so the log repays that.
+      entries.getLog().shrinkFile(loggedBytes);
+    }
     Database database = entries.getDatabase();
     boolean shrinks = database.isSparse();
     while (shrinks) {

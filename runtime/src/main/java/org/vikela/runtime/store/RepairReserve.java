@@ -36,17 +36,18 @@ final class RepairReserve {
 
   /**
    * Gives the file its {@code previousBytes} again, even from the last of the disk, but no more
-   * than {@link #extendFile} would.
+   * than {@link #extendFile} would. Returns whether the disk had that much space.
    */
-  void restoreFile(long previousBytes, long repairBytes, long logBytes) throws IOException {
+  boolean restoreFile(long previousBytes, long repairBytes, long logBytes) throws IOException {
     long targetBytes = Math.min(previousBytes, computeTargetBytes(repairBytes, logBytes));
     if (getLength() > targetBytes + BLOCK_BYTES) {
       try (FilePort.Handle file = files.openFile(directory.resolve(FILE_NAME), true)) {
         file.truncate(targetBytes);
       }
     } else if (getLength() < targetBytes) {
-      growFile(targetBytes, BLOCK_BYTES);
+      growFile(targetBytes, 0);
     }
+    return getLength() >= targetBytes;
   }
 
   private static long computeTargetBytes(long repairBytes, long logBytes) {
@@ -60,11 +61,12 @@ final class RepairReserve {
     }
     try (FilePort.Handle file = files.openFile(directory.resolve(FILE_NAME), true)) {
       long length = file.getLength();
-      long targetBytes = Math.min(length + spareBytes, maxBytes);
+      long lengthLimit = length + spareBytes;
+      long targetBytes = Math.min(lengthLimit, maxBytes);
       // A file system that compresses would allocate nothing for zeros.
       Random random = new Random(length);
       for (; length < targetBytes; length += BLOCK_BYTES) {
-        byte[] block = new byte[BLOCK_BYTES];
+        byte[] block = new byte[(int) Math.min(BLOCK_BYTES, lengthLimit - length)];
         random.nextBytes(block);
         file.writeBytes(length, block);
       }

@@ -13,6 +13,7 @@ import org.vikela.core.kernel.Micros;
 import org.vikela.core.message.api.InboxEntry;
 import org.vikela.core.message.api.Priority;
 import org.vikela.core.platform.MemoryStore;
+import org.vikela.core.testing.ExpectedToFail;
 import org.vikela.core.testing.TestApp;
 import org.vikela.core.testing.TestAttachments;
 import org.vikela.core.testing.TestAuthority;
@@ -127,6 +128,21 @@ class VoidEnrolmentTest {
     copy.mergeWith(nurse);
 
     assertThat(getStanding(nurse)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(message = "standing after the keep")
+  void revocationByRelease050OutlastsALaterKeep() {
+    laptop.mergeWith(nurse);
+    // 0.5.0 and 0.6.0-SNAPSHOT sign a revocation only under this condition.
+    if (headquarters.getRoster().getStanding(mercy.getIndex(), 0) != Standing.REVOKED) {
+      headquarters.revoke("mercy");
+    }
+
+    keepChanges(laptop);
+    laptop.pushRoster(nurse);
+
+    assertThat(getStanding(nurse)).as("standing after the keep").isEqualTo(Standing.REVOKED);
   }
 
   @Test

@@ -18,3 +18,4 @@ Saving a new retraction was rejected on paper: after a fence every retraction is
 
 **Tests.** `LostRevisionTest`. The burn test of personal notes required that no copy exists after five days, since it had no statuses, which live for seven.
 Seed 82 failed that. It now allows only unexpired statuses then, and no copy once their repeats have ended, as the facility's test does.
+A review found that this wait preceded the checks of outcomes and streams, which gave those four more weeks. It now follows them.

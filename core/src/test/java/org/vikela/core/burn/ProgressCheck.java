@@ -162,9 +162,9 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
             device ->
                 verifyNothingPending(
                     device, copy -> StatusWorkload.isUnexpiredStatus(device, copy)));
-    if (StatusWorkload.runUntilRepeatsEnd(world)) {
-      world.network.getDevices().forEach(device -> verifyNothingPending(device, copy -> false));
-    }
+    boolean hasStatusCopies =
+        world.network.getDevices().stream()
+            .anyMatch(device -> !MessageInspector.listCopies(device.getStore()).isEmpty());
     meetAllPairs();
     for (Submission note : live) {
       world.assertTrue(
@@ -180,6 +180,12 @@ record ProgressCheck(World world, NoteWorkload notes, FileWorkload files, FileCh
 
     attachments.verifyOutcomes(notes.getSubmissions());
     verifyStreamsWork();
+    // This comes last, so that the weeks of repeats extend no deadline of the checks above.
+    if (hasStatusCopies) {
+      world.network.runFor(SETTLE_MICROS);
+      StatusWorkload.runUntilRepeatsEnd(world);
+      world.network.getDevices().forEach(device -> verifyNothingPending(device, copy -> false));
+    }
   }
 
   private void enlargeCaches() {

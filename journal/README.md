@@ -5,7 +5,7 @@ the [manual](../README.md#manual) describes today's. [`bugs/`](bugs) has the cau
 
 ## Measurement and checks
 
-- [Where the time goes](where-time-goes.md)
+- [Where the time goes](where-time-goes.md), [when contacts are scarce](scarce-contacts-table.md), and [on eight machines](district-on-eight-machines.md)
 - [The baseline](baseline.md)
 - [Generating the benchmark page](benchmark-method.md)
 - [Oracle: earliest arrival for 420,000 notes](oracle.md)
@@ -92,6 +92,8 @@ the [manual](../README.md#manual) describes today's. [`bugs/`](bugs) has the cau
 
 - [A handshake that is safe to overhear, and a wire that can change](session-security.md)
 - [Who gets a session's link](session-scheduling.md)
+- [The order of a contact that is too short](scarce-contacts.md)
+- [A bound that respects capacity and send order](capacity-bound.md)
 - [When a pair gets another session](session-reopening.md)
 - [Links, dials and the device's lock for urgent notes](link-scheduling.md)
 - [Dialing: pace by cost, not by the size of the group](dial-pacing.md)

@@ -44,4 +44,33 @@ Of their hours, cut at 72, they spend 41% on the sender alone, 41% copied within
 - **A visitor's three links to a facility share her radio,** and two fifths of what she delivers on them is repeated.
 
 Irregular ward 102 and field ward 101, shortened and cut to 17 days, show the same: 24 h ratios of 0.05 and 0.39, with 91% and 83% of the bytes in predecessors.
-So each link needs less to do, and a better order.
+So each link needs less to do, and [a better order](scarce-contacts.md).
+
+## Afterwards
+
+The same run at `f9ea5545`.
+
+| Hours until | first 10% | half | 90% | in 24 h | in 72 h |
+| --- | --- | --- | --- | --- | --- |
+| another device had it | 0.1 | 1.9 | 18.1 | 96% | 99% |
+| a device of another village, or the destination, had it | 3.0 | 22.2 | never | 58% | 86% |
+| the destination had it | 5.9 | 48.6 | never | 33% | 60% |
+| shown | 5.9 | 72.0 | never | **30%** | 50% |
+| the limit | 4.4 | 22.7 | 45.6 | **57%** | 100% |
+
+They now spend 13% of their hours on the sender alone, 48% within its village, 32% on the way, and 8% behind a predecessor.
+
+| kB received in a session | two workers | a post or supervisor | one of the clinic's members | the hospital |
+| --- | --- | --- | --- | --- |
+| Sessions | 9,450 | 2,058 | 551 | 9 |
+| All bytes | 134 | 137 | 57 | 154 |
+| Control | 5 | 8 | 15 | 5 |
+| **Notes that reach their destination for the first time** | 0.3 | **11** | **28** | 135 |
+| Notes for the peer that it, or a colleague, already had | 0 | 2 | 6 | 0.4 |
+| Relayed notes that had already arrived | 35 | 24 | 1 | 4 |
+| Relayed notes that never arrive | 51 | 49 | 2 | 0 |
+| Other relayed notes | 44 | 43 | 5 | 9 |
+| Of all notes: sent as urgent | 21% | 20% | 20% | 39% |
+
+The last are now those for the clinic from other villages, of which a fifth of the oracle's are shown in a day. Its visits are full: half of their bytes are new notes, and a quarter is control,
+above all offers and signed second receipts on three links.

@@ -29,6 +29,7 @@ Two runs of one design differ by about 0.01.
 | **D: directions** | Each end states the cost of its next bodies, and pauses while the peer's are better (`LinkArbiter`). |
 | **T: turns** | Routine notes for the peer get up to a fifth of the link, if they are worth more than the urgent bodies that wait. |
 | **S: streams** | One member of a facility gets a stream first, and her colleagues get other streams (`StreamClaims`). |
+| **F: floods** | Beyond 32 KiB in a class, a sender is charged 32 times, so that its notes do not delay others' relayed ones. |
 | **B: batches** | Between two neighbors, a relayed batch is no longer doubled. |
 
 Nothing estimates congestion, and no copy is refused. The cut itself decides how many copies a contact was worth, so a long contact moves what it did before.
@@ -48,7 +49,7 @@ In the model, cumulatively, as urgent 24 h ratio; routine before expiry:
 
 The order without classes is best, but gives up the bound on an urgent note's wait. T keeps that bound and most of the gain.
 
-In `simulate`, leaving one out, on `clinic` 100:
+In `simulate`, leaving one out, on `clinic` 100, before F and the other two bugs below were found:
 
 | | Urgent 24 h ratio | Urgent before expiry | Routine before expiry |
 | --- | --- | --- | --- |
@@ -59,6 +60,41 @@ In `simulate`, leaving one out, on `clinic` 100:
 | Flapping: before; all but B; all | .170; .493; .508 | .242; .524; .533 | .473; .648; .661 |
 
 B's gain is within the noise of these, but routine notes' 24 h ratio on flapping links rose from .145 to .186.
+
+## Results
+
+One run of `simulate` for each cell, at `f9ea5545`. None had a violation. No result on these seeds prompted a change. Shortened is 20 s at 12 kB/s, and flapping 7 s in 12 at that rate.
+Surges are those of `benchmarks/add_disruptions.py --surges`. The [bound](capacity-bound.md) on the 24 h ratio is 0.995 to 1 in the first four rows.
+
+| Scenario and seeds | 24 h ratio: `8622837a` | Now | Spray and Focus, now | Urgent before expiry: then; now | Routine before expiry: then; now |
+| --- | --- | --- | --- | --- | --- |
+| `clinic`, shortened, 31 to 33 | .116, .123, .150 | **.550, .549, .557** | .501, .517, .518 | .21, .18, .20; .55, .51, .51 | .41, .40, .41; .59, .60, .59 |
+| Field wards, shortened, 21 to 23 | .387, .247, .329 | **.750, .706, .663** | .695, .634, .625† | .50, .33, .35; .74, .61, .56 | .76, .60, .64; .85, .68, .73 |
+| Irregular wards, shortened, 21 to 23 | .041, .054, .064 | **.369, .397, .504** | .317, .359, .418† | .16, .14, .17; .60, .58, .64 | .38, .36, .38; .62, .58, .60 |
+| `clinic`, flapping, 31 | .147 | **.512** | .458† | .24; .57 | .45; .63 |
+| Irregular wards with surges, 21 to 23 | .612, .708, .686 | **.612, .726, .696** | | .89, .92, .92; .89, .92, .93 | .99, .99, 1.00; 1.00, .99, 1.00 |
+| The same on `android-slow` | .439, .599, .629 | **.488, .641, .658** | | .81, .92, .89; .83, .91, .91 | .99, .98, .99; .99, .98, .99 |
+| Field wards with surges on `android-slow`, 21 to 23 | .714, .783, .726 | **.769, .837, .783** | | .79, .81, .74; .81, .83, .75 | .96, .98, .91; .96, .98, .88 |
+
+| Ordinary contacts | 24 h ratio: `b73d93cb`; now | Discovery, mW: then; now |
+| --- | --- | --- |
+| `district` 31, 21 days | .925; .926 | 3.86; 3.86 |
+| Field wards 21 to 23† | .923, .914, .932; .922, .917, .941 | 5.82, 4.22, 8.02; 5.85, 4.24, 8.00 |
+| Irregular wards 21 to 23† | .716, .788, .801; .714, .788, .800 | 3.84, 3.79, 3.82; 3.83, 3.79, 3.82 |
+
+† At `a32b529f`, before a tester found three stalls: [a claimed stream](bugs/claimed-stream-waits-behind-replicas.md), [unused turns](bugs/unused-turns-became-one-batch.md) and [a flood of small notes](bugs/small-notes-starve-larger-relayed-note.md).
+
+Spray and Focus has the same order of a session, and it is the order that gains: the router adds 0.03 to 0.09. Transfers use up to a quarter more energy in congestion, and a routine note before expiry
+fell from .91 to .88 on one field ward with surges. `simulate` of that `district` took as long as before, in one pair of concurrent runs.
+
+## What stands in the way
+
+The goal was 0.8 of the bound. [The table](scarce-contacts-table.md#afterwards) has the measurements.
+
+- **The router does not know the future.** With no routine note at all, the shortened `clinic` reached .73 at `8622837a`, so no order of a contact reaches 0.8.
+- **The clinic's last hop is overloaded.** It is offered 46 MB, and its visits can carry 41 after discovery and the dial. Notes to it from other villages reach .20, and those to posts .92.
+  In the model, 15% more capacity gains .04 to .05. Faster discovery would give that, but its power may not rise.
+- **Surges on ordinary contacts lack tokens, not capacity,** as the last paragraph shows. Their target of .68 from .61 is a gain of .07; ours is 0 to .02, and .03 to .06 on a slow radio.
 
 ## What failed
 

@@ -75,6 +75,7 @@ so the same exchange may occur for it until she learns that. No run has shown th
 
 ## Seed 7401
 
+Its build lacked two commits that precede `f9ea5545`: `164a6044`, on webhooks that answer with a page, and `3a08301c`, on exports.
 It broke 9 rules. None of the causes is a commit since `b73d93cb`. No rule was changed and the run was not repeated, so the 153 cases of intended behaviour can recur.
 
 | Violations | Cause | State |
